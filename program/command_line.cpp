@@ -30,6 +30,7 @@ void add_commands(CLI::App& app, CommandContext& context) {
   add_status_command(app, context);
   add_operator_commands(app, context);
   add_backup_commands(app, context);
+  add_recover_command(app, context);
   require_decimal_integers(app);
 }
 

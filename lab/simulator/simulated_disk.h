@@ -22,6 +22,9 @@ class SimulatedDisk final : public Disk {
 
   [[nodiscard]] std::vector<std::string> list_files() const override;
   [[nodiscard]] Bytes read_file(const std::string& name) const override;
+  void archive_files(const std::string& /*subdirectory_name*/, const std::string& /*last_name*/) override {
+    files_.clear();
+  }
   void submit_operation(DiskQueue queue, std::uint64_t sequence, DiskOperation operation) override;
 
   /// Returns the time of the next completion, or never. It may change with every call to the node.

@@ -24,6 +24,7 @@ void add_dashboard_command(CLI::App& app, CommandContext& context);
 /// extension is the NodeExtension of both node programs.
 void add_node_commands(CLI::App& app, CommandContext& context, NodeHooks (*extension)(const NodeEnvironment&));
 void add_keys_commands(CLI::App& app, CommandContext& context);
+void add_recover_command(CLI::App& app, CommandContext& context);
 void add_status_command(CLI::App& app, CommandContext& context);
 void add_operator_commands(CLI::App& app, CommandContext& context);
 

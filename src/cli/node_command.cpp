@@ -19,11 +19,8 @@ void add_node_commands(CLI::App& app, CommandContext& context, NodeHooks (*exten
   const CLI::Option* bootstrap =
       logic->add_flag("--bootstrap")
           ->description("Create a new cluster. Never use it for a node that has lost its data");
-  const CLI::Option* data_loss =
-      logic->add_flag("--accept-data-loss")
-          ->description("Let a single voter or its learner continue from an old log. Use it for one start only");
-  set_config_callback(*logic, [&context, id, bootstrap, data_loss, extension](const ClusterConfig& config) {
-    run_logic_daemon(config, id->as<NodeId>(), bootstrap->as<bool>(), context.game, extension, data_loss->as<bool>());
+  set_config_callback(*logic, [&context, id, bootstrap, extension](const ClusterConfig& config) {
+    run_logic_daemon(config, id->as<NodeId>(), bootstrap->as<bool>(), context.game, extension);
   });
 
   CLI::App* edge = app.add_subcommand("edge", "Run an edge site");

@@ -1,5 +1,7 @@
 #include "daemon/cluster_config.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 #include <set>
 
@@ -36,6 +38,7 @@ class ConfigReader {
     if (config_.name.size() > cluster_name_size_max) {
       reader.throw_error("cluster_name", fmt::format("cluster_name must have at most {} bytes", cluster_name_size_max));
     }
+    config_.cluster_id = read_cluster_id(reader);
     assign_if_present(config_.is_emulation_enabled, reader.find_boolean("emulation"));
     assign_if_present(config_.first_tick, reader.find_integer("first_tick", 1, first_tick_max));
     reader.read_tables("logic", [&](TomlReader& table) { config_.logic_nodes.push_back(read_logic_node(table)); });
@@ -47,6 +50,16 @@ class ConfigReader {
   }
 
  private:
+  static ClusterId read_cluster_id(TomlReader& reader) {
+    const std::optional<std::string> text = reader.find_string("cluster_id");
+    ClusterId id = 0;
+    if (text && (!absl::SimpleHexAtoi(*text, &id) || id == 0 || *text != fmt::format("{:016x}", id))) {
+      reader.throw_error("cluster_id",
+                         "cluster_id must be the 16 hexadecimal digits that `status` or `recover` prints");
+    }
+    return id;
+  }
+
   static std::uint16_t check_address(const TomlReader& reader, std::string_view key, const std::string& address) {
     std::uint16_t port = 0;
     try {

@@ -54,6 +54,8 @@ struct ClusterConfig {
   std::filesystem::path keys_directory;
   /// cluster_name, or empty without that key. Nodes and commands refuse a node with another name.
   std::string name;
+  /// 0 without that key. Nodes refuse the data, the peers and the feed of another cluster.
+  ClusterId cluster_id = 0;
   /// Enables backhaul_ms, defect, admission = false and the fault-injection endpoints, which scenario runs need. It is
   /// off because they let an administrator's request cut a node off; turn it on in test clusters only. See
   /// journal/node-event-loops.md.

@@ -1,3 +1,4 @@
+#include <fmt/core.h>
 #include <toml++/toml.h>
 
 #include <fstream>
@@ -90,6 +91,9 @@ void write_cluster_config(const ClusterConfig& config, const std::filesystem::pa
                    {"cluster_name", config.name},
                    {"emulation", config.is_emulation_enabled},
                    {"first_tick", to_integer(config.first_tick)}};
+  if (config.cluster_id != 0) {
+    root.insert("cluster_id", fmt::format("{:016x}", config.cluster_id));
+  }
   insert_tables(root, "logic", config.logic_nodes,
                 [&](const LogicConfig& node) { return make_logic_table(node, directory); });
   insert_tables(root, "edge", config.edges, [&](const EdgeConfig& edge) { return make_edge_table(edge, directory); });

@@ -5,9 +5,9 @@
 
 namespace twinrender {
 
-/// See ConsensusSettings for should_bootstrap and accepts_data_loss.
+/// See ConsensusSettings for should_bootstrap.
 void run_logic_daemon(const ClusterConfig& cluster, NodeId id, bool should_bootstrap, const Game& game,
-                      const NodeExtension& extension = create_empty_hooks, bool accepts_data_loss = false);
+                      const NodeExtension& extension = create_empty_hooks);
 void run_edge_daemon(const ClusterConfig& cluster, std::string_view site_id, const Game& game,
                      const NodeExtension& extension = create_empty_hooks);
 

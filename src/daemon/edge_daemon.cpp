@@ -47,6 +47,7 @@ EdgeSettings make_settings(const ClusterConfig& cluster, const EdgeConfig& confi
   settings.token_keys = load_token_keys(cluster.keys_directory);
   settings.feed_node_count = config.feed_node_ids.size();
   settings.preferred_feed_index = 0;
+  settings.cluster_id = cluster.cluster_id;
   settings.feed_node_ids = config.feed_node_ids;
   for (const LogicConfig& node : cluster.logic_nodes) {
     settings.logic_nodes.push_back({node.id, node.address});
@@ -204,15 +205,16 @@ class EdgeDaemon {
 
   /// Omits the fields that other threads maintain.
   EdgeStatus get_status() {
-    EdgeStatus status{.site = settings_.site,
-                      .cluster_name = cluster_.name,
-                      .certificate_expiry_unix_s = local_node_.tls.get_expiry_unix_s(),
-                      .statistics = node_.get_statistics(),
-                      .connected_feed_node_ids = feed_network_.get_connected_node_ids(),
-                      .cluster_id = node_.get_feed().get_cluster_choice().get_cluster_id().value_or(0),
-                      .foreign_feed_nodes = feed_network_.list_foreign_nodes(),
-                      .token_key_ids = get_token_key_ids(),
-                      .last_expiring_tokens = node_.get_last_expiring_tokens()};
+    EdgeStatus status{
+        .site = settings_.site,
+        .cluster_name = cluster_.name,
+        .certificate_expiry_unix_s = local_node_.tls.get_expiry_unix_s(),
+        .statistics = node_.get_statistics(),
+        .connected_feed_node_ids = feed_network_.get_connected_node_ids(),
+        .cluster_id = node_.get_feed().get_cluster_choice().get_cluster_id().value_or(cluster_.cluster_id),
+        .foreign_feed_nodes = feed_network_.list_foreign_nodes(),
+        .token_key_ids = get_token_key_ids(),
+        .last_expiring_tokens = node_.get_last_expiring_tokens()};
     for (const TokenKey& key : settings_.token_keys) {
       status.token_key_fingerprints[std::to_string(key.id)] = compute_fingerprint(key);
       if (key.token_expiry_max_unix_s) {

@@ -37,12 +37,13 @@ std::string describe_awaited_voters(const LogicStatus& status) {
     removal_remedies += fmt::format(
         "If node {} has been removed, {}. ", id,
         is_member(status, id)
-            ? "this node's log still lists it: put its [[logic]] table back, start it with an empty directory "
-              "or that of the same cold copy, and repeat `member remove`"
+            ? "this node's log still lists it: put its [[logic]] table back, start it with an empty directory, "
+              "and repeat `member remove`"
             : "delete it from this node's configuration");
   }
   return fmt::format(
-      "this node waits for voter {}. Start it. If its disk is lost, start it with an empty data directory. {}Use "
+      "this node waits for voter {}. Start it. If its disk is lost, start it with an empty data directory. {}If too "
+      "many voters will not return, run `recover`. Use "
       "--bootstrap only if the whole cluster is new",
       fmt::join(ids, ", "), removal_remedies);
 }
@@ -104,8 +105,8 @@ std::string describe_lost_commits(const LogicStatus& status) {
              ? ""
              : fmt::format(
                    "this node refuses edge_count={} edges that have received commits that the only voter's log lacks. "
-                   "Put the current data directory and configuration back, or restart this node once with "
-                   "--accept-data-loss to continue from this log",
+                   "Put the current data directory and configuration back, or run `recover` "
+                   "to continue from this log",
                    edge_count);
 }
 
@@ -206,7 +207,8 @@ std::string describe_rules_rollout(const LogicStatus& status) {
 std::string describe_foreign_feed_nodes(const EdgeStatus& status) {
   return describe_foreign_nodes(
       status.foreign_feed_nodes, status.cluster_id,
-      "It takes no feed from there. If the cluster was created anew, restore its backup or restart this edge");
+      "It takes no feed from there. After `recover`, or if the cluster was created anew without a restore, correct "
+      "cluster_id in the configuration and restart this edge. Otherwise stop those nodes");
 }
 
 std::string describe_lost_site(const EdgeStatus& status) {

@@ -20,9 +20,10 @@ EdgeNode::EdgeNode(TimePoint now, EdgeSettings settings, const Game& game,
                    std::span<DatagramSender* const> datagram_senders, MessageSender& feed_sender, RandomSource& random)
     : settings_(std::move(settings)),
       boot_id_(random.draw<std::uint64_t>() | 1U),
-      feed_({boot_id_, settings_.feed_node_count, settings_.preferred_feed_index,
-             settings_.defect == hidden_state_defect, settings_.feed_node_ids, settings_.logic_nodes},
-            game.get_profile(), feed_sender),
+      feed_(
+          {boot_id_, settings_.feed_node_count, settings_.preferred_feed_index, settings_.defect == hidden_state_defect,
+           settings_.feed_node_ids, settings_.logic_nodes, settings_.cluster_id},
+          game.get_profile(), feed_sender),
       registrar_(settings_.site, boot_id_),
       stalls_(settings_.site.position, boot_id_, settings_.poll_interval),
       lag_monitor_(feed_, view_),

@@ -42,6 +42,7 @@ struct EdgeSettings {
   /// See FeedClientSettings.
   std::vector<std::uint64_t> feed_node_ids;
   std::vector<FeedNode> logic_nodes;
+  std::uint64_t cluster_id = 0;
   std::string codec_name;
   /// The most that a lossy codec sends to one client, without parity.
   std::uint32_t bitrate_kbit_per_s = EncoderControl{}.bitrate_kbit_per_s;

@@ -83,6 +83,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     }
   }
 
+  void apply_recovery(ClusterId predecessor_id) override { replica_.apply_recovery(predecessor_id); }
+
   [[nodiscard]] Duration get_total_apply_time() const override { return total_apply_time_; }
 
   bool append_snapshot_part(Bytes& output) override { return replica_.append_snapshot_part(output); }

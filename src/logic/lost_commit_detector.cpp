@@ -14,25 +14,13 @@ constexpr Duration refused_edge_timeout = 10s;
 
 }  // namespace
 
-bool LostCommitDetector::is_loss_accepted(TaggedPosition seen_position, const Consensus& consensus) {
-  if (!accepts_data_loss_) {
-    return false;
-  }
-  const ConsensusStatus status = consensus.get_status();
-  if (const TaggedPosition applied = consensus.get_applied_entry();
-      status.leader_id != 0 && applied.position.term == status.term) {
-    terms_since_start_.emplace(status.term, applied.term_tag);
-  }
-  return !terms_since_start_.contains({seen_position.position.term, seen_position.term_tag});
-}
-
 bool LostCommitDetector::admit_request(TimePoint now, ConnectionId connection_id, const FeedRequest& request,
                                        const Consensus& consensus) {
   std::erase_if(refused_edges_, [now](const auto& edge) { return now - edge.second > refused_edge_timeout; });
   Connection& connection = connections_.try_emplace(connection_id, Connection{request.seen_position}).first->second;
   const Membership& members = consensus.get_members();
   const bool is_own_log_authoritative = is_sole_voter(members, node_id_);
-  if (is_loss_accepted(request.seen_position, consensus) || std::ranges::count_if(members, &Member::is_voter) > 1 ||
+  if (std::ranges::count_if(members, &Member::is_voter) > 1 ||
       (!members.empty() && request.seen_cluster_id != consensus.get_status().cluster_id)) {
     connection.is_admitted = true;
   } else if (is_own_log_authoritative) {
@@ -54,11 +42,10 @@ bool LostCommitDetector::admit_request(TimePoint now, ConnectionId connection_id
   return connection.is_admitted;
 }
 
-void LostCommitDetector::check_peer_log(NodeId sender_id, ByteView encoding, const Consensus& consensus) {
+void LostCommitDetector::check_peer_log(NodeId sender_id, ByteView encoding, const Consensus& consensus) const {
   const ConsensusStatus status = consensus.get_status();
-  has_caught_up_ = has_caught_up_ || status.is_caught_up;
-  // accepts_data_loss_ covers only the directory at the start. IdentityResolver refuses an empty one.
-  if (status.is_caught_up || status.last_index == 0 || (accepts_data_loss_ && !has_caught_up_)) {
+  // IdentityResolver refuses an empty directory.
+  if (status.is_caught_up || status.last_index == 0) {
     return;
   }
   const std::optional<PeerMessage> message = decode_peer_message(encoding);
@@ -68,8 +55,7 @@ void LostCommitDetector::check_peer_log(NodeId sender_id, ByteView encoding, con
     throw InputError(fmt::format(
         "node {} is the only voter, and has since run on another data directory: this one ends in term={}, but node {} "
         "has entries of term={}. If the node has moved, leave this process stopped. Otherwise put the current "
-        "directory "
-        "back, or start once with --accept-data-loss to continue from the log of node {}",
+        "directory back, or run `recover` to continue from the log of node {}",
         node_id_, status.term, sender_id, reply->last_position.term, sender_id));
   }
 }

@@ -1,26 +1,24 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "logic/consensus/consensus.h"
 #include "protocol/feed_messages.h"
 
 namespace twinrender {
 
-/// Keeps a sole voter with an old disk, and its learners, from serving an edge that has received lost commits. Several
-/// voters lose commits only by the restore of a cold copy.
+/// Keeps a sole voter with an old disk, and its learners, from serving an edge that has received lost commits. After
+/// `recover`, those commits belong to another cluster id.
 class LostCommitDetector {
  public:
-  explicit LostCommitDetector(const ConsensusSettings& settings)
-      : node_id_(settings.node_id), accepts_data_loss_(settings.accepts_data_loss) {}
+  explicit LostCommitDetector(const ConsensusSettings& settings) : node_id_(settings.node_id) {}
 
   /// Returns false if the request must have no effect, because the log lacks what the edge has received.
   [[nodiscard]] bool admit_request(TimePoint now, ConnectionId connection_id, const FeedRequest& request,
                                    const Consensus& consensus);
   /// Call it before consensus handles a message from a peer of the same history. Throws InputError if the peer's log
   /// shows that another data directory has replaced this sole voter's. That one may still lead, and no quorum stops it.
-  void check_peer_log(NodeId sender_id, ByteView encoding, const Consensus& consensus);
+  void check_peer_log(NodeId sender_id, ByteView encoding, const Consensus& consensus) const;
   void handle_disconnect(ConnectionId connection_id) { connections_.erase(connection_id); }
   [[nodiscard]] std::size_t get_refused_edge_count() const { return refused_edges_.size(); }
 
@@ -31,13 +29,7 @@ class LostCommitDetector {
     bool is_admitted = false;
   };
 
-  /// accepts_data_loss_ covers only the commits that were lost before this start.
-  [[nodiscard]] bool is_loss_accepted(TaggedPosition seen_position, const Consensus& consensus);
-
   NodeId node_id_;
-  bool accepts_data_loss_;
-  std::set<std::pair<Term, std::uint32_t>> terms_since_start_;  ///< With their tags.
-  bool has_caught_up_ = false;
   std::map<ConnectionId, Connection> connections_;
   std::map<BootId, TimePoint> refused_edges_;  ///< With the time of the last request.
 };

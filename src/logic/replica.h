@@ -15,6 +15,7 @@ class Replica {
   explicit Replica(const Game& game, std::uint32_t replica_id = 0)
       : replica_id_(replica_id), state_(game.get_profile(), game.get_logic()) {}
 
+  void apply_recovery(ClusterId predecessor_id) { state_.apply_recovery(predecessor_id); }
   void set_cluster_id(ClusterId cluster_id) { state_.set_cluster_id(cluster_id); }
 
   /// Takes an entry of any released version. Returns null once the replica has halted. The result is valid until the

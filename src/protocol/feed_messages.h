@@ -69,15 +69,17 @@ struct FeedPong {
   Duration ping_time{};
   TickClockReading clock;
   Tick applied_tick = 0;
-  /// The request's cluster_id if the node serves that cluster's edges, and otherwise the node's own.
   std::uint64_t cluster_id = 0;
   /// The ids that a copy of this cluster from before its migration can get. Present if the request has no cluster_id.
   std::vector<std::uint64_t> cluster_aliases;
   /// Present if they have changed since the last entry. The next may need a moved voter, which awaits the edges.
   std::vector<FeedNode> members;
+  /// The request's cluster_id if this node's world descends from that cluster's, and otherwise 0.
+  std::uint64_t predecessor_id = 0;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.ping_time, self.clock, self.applied_tick, self.cluster_id, self.cluster_aliases, self.members);
+    visit(self.ping_time, self.clock, self.applied_tick, self.cluster_id, self.cluster_aliases, self.members,
+          self.predecessor_id);
   }
 };
 

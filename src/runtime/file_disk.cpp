@@ -125,6 +125,15 @@ class FileDisk::Implementation {
 
   [[nodiscard]] const fs::path& get_path() const { return path_; }
 
+  /// The segment names start again. See load_spares().
+  void remove_used_spares() {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(spares_, [](const fs::path& spare) {
+      return spare.filename().string().find(log_segment_prefix) != std::string::npos && fs::remove(spare);
+    });
+    get_queue(DiskQueue::background).condition.notify_one();
+  }
+
   void submit_operation(DiskQueue queue, std::uint64_t sequence, DiskOperation operation) {
     Queue& target = get_queue(queue);
     {
@@ -321,7 +330,7 @@ FileDisk::~FileDisk() = default;
 std::vector<std::string> FileDisk::list_files() const {
   std::vector<std::string> names;
   for (const fs::directory_entry& entry : fs::directory_iterator(implementation_->get_path())) {
-    if (std::string name = entry.path().filename(); !name.starts_with('.')) {
+    if (std::string name = entry.path().filename(); !name.starts_with('.') && !entry.is_directory()) {
       names.push_back(std::move(name));
     }
   }
@@ -348,6 +357,23 @@ bool FileDisk::is_copied_file(const std::string& name) const {
   const ByteView stored_stamp = ByteView(contents).last(stamp.size());
   return std::ranges::equal(stored_stamp.first(origin_marker.size()), origin_marker) &&
          !std::ranges::equal(stored_stamp, stamp);
+}
+
+void FileDisk::archive_files(const std::string& subdirectory_name, const std::string& last_name) {
+  const fs::path& path = implementation_->get_path();
+  const fs::path subdirectory = create_directory_durably(path / subdirectory_name);
+  const auto move_files = [&](const std::vector<std::string>& names) {
+    for (const std::string& name : names) {
+      fs::rename(path / name, subdirectory / name);
+    }
+    File(subdirectory, O_RDONLY).sync_all();
+    File(path, O_RDONLY).sync_all();
+  };
+  std::vector<std::string> names = list_files();
+  std::erase(names, last_name);
+  implementation_->remove_used_spares();
+  move_files(names);
+  move_files({last_name});
 }
 
 void FileDisk::submit_operation(DiskQueue queue, std::uint64_t sequence, DiskOperation operation) {

@@ -162,45 +162,32 @@ TEST(ClusterIdentity, directory_from_before_a_cold_restore_is_refused_and_harms_
   }
 }
 
-TEST(ClusterIdentity, directory_from_before_a_cold_restore_is_refused_after_a_reboot_of_all_voters) {
-  TestCluster cluster({.keeps_records = true});
-  TestCluster abandoned({.keeps_records = true});
-  const auto reboot_machines = [&] {
-    for (const NodeId id : {1, 2, 3}) {
-      cluster.get_node(id).record.reboot_machine();
+TEST(ClusterIdentity, empty_voter_learns_it_from_the_rest_of_a_quorum) {
+  for (const NodeId voter_count : {4, 6}) {
+    TestCluster cluster({.voter_count = voter_count});
+    cluster.run_for(1s);
+    for (NodeId id = voter_count / 2 + 2; id <= voter_count; ++id) {
+      cluster.stop_node(id);
     }
-    cluster.restart_all_nodes();
-  };
-  abandoned.run_for(1s);
-  abandoned.restart_all_nodes();
-  abandoned.run_for(5s);
-  // No record confirms a restored copy, so this start equals a restore of the copy that abandoned took.
-  cluster.run_for(1s);
-  reboot_machines();
-  cluster.run_for(1s);
-
-  reboot_machines();
-  cluster.restart_with_foreign_files(1, abandoned.get_node(1).disk.get_files());
-  cluster.run_for(1s);
-  EXPECT_THAT(cluster.get_node(1).refusal, HasSubstr("restore of a cold copy"));
-  EXPECT_TRUE(cluster.wait_for_progress({2, 3}, 1s));
+    cluster.run_for(1s);
+    cluster.restart_with_files(1, {});
+    EXPECT_TRUE(cluster.wait_for_progress({1}, 3s)) << "voter_count=" << voter_count;
+  }
 }
 
-TEST(ClusterIdentity, cold_restore_repeats_no_term_if_one_voter_has_not_run_since_the_copy) {
-  TestCluster cluster({.keeps_records = true});
-  TestCluster abandoned({.keeps_records = true});
-  abandoned.run_for(1s);
-  abandoned.restart_all_nodes();
-  abandoned.stop_node(1);
-  ASSERT_TRUE(abandoned.wait_for_progress({2, 3}, 1s));
-
-  // Only the record of voter 1 confirms the restored copy.
+TEST(ClusterIdentity, configured_id_is_never_bootstrapped_again) {
+  TestCluster cluster({});
   cluster.run_for(1s);
-  cluster.get_node(2).record.reboot_machine();
-  cluster.get_node(3).record.reboot_machine();
+  const ClusterId cluster_id = get_cluster_id(cluster, 1);
+  for (const NodeId id : {1, 2, 3}) {
+    cluster.get_node(id).settings.cluster_id = cluster_id;
+  }
   cluster.restart_all_nodes();
   ASSERT_TRUE(cluster.wait_for_progress({1, 2, 3}, 1s));
-  EXPECT_GT(cluster.get_node(2).consensus->get_status().term, abandoned.get_node(2).consensus->get_status().term);
+  for (const NodeId id : {1, 2, 3}) {
+    cluster.restart_with_files(id, {});
+  }
+  EXPECT_THAT([&] { cluster.run_for(1s); }, ThrowsMessage<InputError>(HasSubstr("which no node holds")));
 }
 
 TEST(NodeIdentity, another_nodes_directory_is_refused) {

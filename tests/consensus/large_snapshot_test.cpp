@@ -76,6 +76,22 @@ TEST(LargeSnapshot, copy_ends_on_a_link_that_is_little_faster_than_the_log) {
   EXPECT_EQ(node.restored_snapshot_count, 1);
 }
 
+TEST(LargeSnapshot, copy_outlasts_elections) {
+  TestCluster cluster({.voter_count = 6, .snapshot_interval_entry_count = 300, .snapshot_size = std::size_t{4} << 20U});
+  cluster.run_for(7s);
+  cluster.restart_with_files(6, {});
+  TestCluster::Node& node = cluster.get_node(6);
+  // The copy takes 8 s, and no leader lasts 3 s.
+  node.ingress.time_per_byte = 2us;
+  for (int round = 0; round < 10; ++round) {
+    cluster.run_for(2s);
+    if (const NodeId leader_id = cluster.get_leader_id(); leader_id != 0) {
+      cluster.pause_node(leader_id, 1s);
+    }
+  }
+  EXPECT_EQ(node.restored_snapshot_count, 1);
+}
+
 /// A node that has begun to serve its snapshot of 10,000 bytes at index 1.
 class CopyRetention : public testing::Test {
  protected:

@@ -1,6 +1,7 @@
 // Old directories, old processes and restores, none of which may replace committed entries.
 #include <gmock/gmock.h>
 
+#include "consensus/recover_nodes.h"
 #include "consensus/test_cluster.h"
 #include "logic/consensus/log_store.h"
 #include "logic/consensus/lost_time_detector.h"
@@ -416,15 +417,20 @@ TEST_F(SoleVoterDisk, is_accepted_with_a_gap_among_unsynced_records) {
 TEST_F(SoleVoterDisk, is_refused_with_a_gap_among_committed_records) {
   append_record_after_gap(true);
   EXPECT_THROW(run_with_files(files), DiskError);
+
+  EXPECT_EQ(recover_nodes(cluster, {{1}}).value().loss_reasons.size(), 1);
+  cluster.start_node(1);
+  EXPECT_TRUE(cluster.wait_for_progress({1}, 1s));
 }
 
 TEST_F(SoleVoterDisk, is_refused_at_every_start_if_it_is_behind_its_record) {
   get_last_segment().resize(get_last_segment().size() - 100);
   for (const SimulatedDisk::Files& start_files : {old_files, old_files, files}) {
-    EXPECT_THAT([&] { run_with_files(start_files); }, ThrowsMessage<InputError>(HasSubstr("--accept-data-loss")));
+    EXPECT_THAT([&] { run_with_files(start_files); }, ThrowsMessage<InputError>(HasSubstr("`recover`")));
   }
-  node.settings.accepts_data_loss = true;
-  cluster.restart_with_foreign_files(1, old_files);
+  node.disk.restore_files(old_files);
+  ASSERT_TRUE(recover_nodes(cluster, {{1}}));
+  cluster.restart_with_foreign_files(1, node.disk.get_files());
   node.history_size_at_start = 0;
   cluster.run_for(1s);
   EXPECT_EQ(cluster.get_leader_id(), 1);
@@ -434,9 +440,9 @@ TEST(SoleVoter, empty_disk_continues_from_its_learner_only_if_the_operator_accep
   TestCluster cluster({.voter_count = 1, .learner_count = 1});
   cluster.run_for(3s);
   cluster.restart_with_files(1, {});
-  EXPECT_THAT([&] { cluster.run_for(1s); }, ThrowsMessage<InputError>(HasSubstr("--accept-data-loss")));
-  cluster.get_node(1).settings.accepts_data_loss = true;
-  cluster.start_node(1);
+  EXPECT_THAT([&] { cluster.run_for(1s); }, ThrowsMessage<InputError>(HasSubstr("`recover`")));
+  EXPECT_EQ(recover_nodes(cluster, {{1, 2}}).value().loss_reasons.size(), 1);
+  cluster.restart_all_nodes();
   EXPECT_TRUE(cluster.wait_for_progress({1, 2}, 1s));
 }
 

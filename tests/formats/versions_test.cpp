@@ -38,7 +38,7 @@ std::vector<Format> list_formats() {
       {"feed_protocol", std::to_string(feed_protocol_versions.max),
        describe_layout<FeedInput, CellChange>() + std::to_string(sizeof(Entity))},
       {"storage_records", std::to_string(encode_log_record(1, SegmentHeader{}).at(record_version_offset)),
-       describe_layout<LogRecord, SnapshotView, IdentityFile>()},
+       describe_layout<LogRecord, SnapshotView, IdentityFile, IncarnationFile, FoundingEntry>()},
       describe_snapshot(),
       {"backup", std::to_string(encode_backup({}).at(backup_version_offset)), describe_layout<Backup>()}};
   Format program{"program", PROGRAM_VERSION};

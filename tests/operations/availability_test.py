@@ -1,4 +1,4 @@
-"""A running majority of the voters keeps the players served."""
+"""A running quorum of the voters keeps the players served."""
 
 import shutil
 import unittest
@@ -21,49 +21,38 @@ class AvailabilityTest(ProcessFixture):
         self.get_sync_block_path(leader_id).unlink()
         self.wait_until_ready(leader_id)
 
-    def test_intact_voters_restart_without_a_dead_one(self) -> None:
-        self.start_cluster()
+    def test_three_of_four_voters_restart_without_a_dead_one(self) -> None:
+        self.start_cluster([1, 2, 3, 4])
         players = self.start_players()
         self.wait_for_service(players)
-        self.kill_processes(1, 2, 3)
-        self.start_node(1)
-        self.start_node(2)
-        self.wait_until_ready(1, 2)
+        self.kill_processes(1, 2, 3, 4, "b")
+        self.start_ready_nodes(1, 2, 3)
         self.wait_for_service(players)
 
     def test_a_wall_clock_step_beside_a_dead_voter_stops_nothing(self) -> None:
         step_path = self.directory / "clock-step"
-        self.start_cluster(TEST_CLOCK_STEP_PATH=str(step_path))
+        self.start_cluster([1, 2, 3, 4], TEST_CLOCK_STEP_PATH=str(step_path))
         players = self.start_players()
-        self.kill_processes(3)
+        self.kill_processes(4)
         self.wait_for_service(players)
         step_path.touch()
         self.wait_for_service(players)
-        self.kill_processes(1)
-        self.start_node(1, TEST_CLOCK_STEP_PATH=str(step_path))
-        self.wait_for_service(players)
-        # The other voter's clock refutes a step between two processes too, unless the monotonic clock has lost time.
-        self.kill_processes(1)
-        self.start_node(1)
-        self.wait_for_service(players)
-        self.kill_processes(1)
-        # Above the tolerance of 250 ms. The shift also shortens the timeouts of the admin server by as much.
-        self.start_node(1, TEST_LOST_TIME_MS="350")
-        self.expect_wait_for_voter_3()
+        # The lost time is above the tolerance of 250 ms, and shortens the timeouts of the admin server by as much.
+        environments = [{"TEST_CLOCK_STEP_PATH": str(step_path)}, {}, {"TEST_LOST_TIME_MS": "350"}]
+        for environment in environments:
+            self.kill_processes(1)
+            self.start_node(1, **environment)
+            self.wait_for_service(players)
 
-    def test_a_stale_record_does_not_confirm_an_old_disk(self) -> None:
-        self.start_cluster()
-        record_path = self.get_record_path(1)
+    def test_one_of_three_voters_cannot_confirm_its_disk_beside_a_dead_one(self) -> None:
+        step_path = self.directory / "clock-step"
+        self.start_cluster(TEST_CLOCK_STEP_PATH=str(step_path))
+        players = self.start_players()
+        self.wait_for_service(players)
+        self.kill_processes(3)
+        step_path.touch()
+        self.wait_for_service(players)
         self.kill_processes(1)
-        old_directory = shutil.copytree(self.get_data_directory(1), self.directory / "old")
-        old_record = record_path.read_bytes()
-        record_path.unlink()  # As for another user or machine.
-        self.start_node(1)
-        self.wait_until_ready(1)
-        self.kill_processes(1, 3)
-        shutil.rmtree(self.get_data_directory(1))
-        shutil.move(old_directory, self.get_data_directory(1))
-        record_path.write_bytes(old_record)
         self.start_node(1)
         self.expect_wait_for_voter_3()
 

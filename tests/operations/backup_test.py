@@ -12,7 +12,6 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 from cluster_fixture import TIMEOUT_S, open_url, wait_until
-from known_issue import expect_known_failure
 from process_fixture import ADMIN_PORT_OFFSET, ProcessFixture
 
 
@@ -125,21 +124,20 @@ class BackupTest(ProcessFixture):
         self.assertEqual(list(drops), [])
         self.assertIn("is restored at tick", output)
 
-    def test_known_issue_a_backup_of_a_drill_counts_as_that_of_another_cluster(self) -> None:
+    def test_a_backup_of_a_drill_counts_as_that_of_another_cluster(self) -> None:
         self.start_cluster([1])
         players = self.start_players()
         self.wait_for_sessions(2)
-        self.kill_processes(players, 1)
-        live_config = self.config_path.read_text()
-        self.config_path.write_text('cluster_name = "drill"\n' + re.sub("cluster_name.*\n", "", live_config))
-        self.start_node(1)
-        self.run_command("backup", self.backup_path)
-        self.kill_processes(1)
-        self.config_path.write_text(live_config)
-        self.start_node(1)
-        output = self.run_command("restore", self.backup_path, expected_statuses=(0, 2))
-        with expect_known_failure():
-            self.assertIn("--allow-other-cluster", output)
+        self.kill_processes(players)
+        self.take_cold_copy(1)
+        live_path, self.config_path = self.config_path, self.cluster_directory / "drill.toml"
+        self.config_path.write_text(
+            live_path.read_text().replace("data/", "copy/").replace(":120", ":140").replace(":130", ":150"))
+        self.recover_cluster("--accept-data-loss")
+        self.start_process("drill", "logic", "--id", 1, "--config", self.config_path)
+        self.assertIn("2 sessions", self.run_command("backup", self.backup_path))
+        self.config_path = live_path
+        self.assertIn("--allow-other-cluster", self.run_command("restore", self.backup_path, expected_statuses=(2,)))
 
     def test_an_interrupted_restore_has_an_unknown_outcome_and_loses_no_world(self) -> None:
         self.start_cluster([1])

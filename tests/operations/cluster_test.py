@@ -116,7 +116,7 @@ class ClusterTest(ClusterFixture):
         self.assertEqual(self.list_member_ids(), [2, 3, 4, 5, 6])
 
         # The remaining quorum needs node 6.
-        for name in ("logic-7", "logic-4", "logic-5"):
+        for name in ("logic-7", "logic-4"):
             self.stop_nodes("--node", name)
         input_count = self.get_leader_status()["statistics"]["applied_input_count"]
         wait_until(lambda: self.get_leader_status()["statistics"]["applied_input_count"] > input_count + 10)

@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import re
 import shutil
 import subprocess
 from collections.abc import Iterable
@@ -25,6 +26,7 @@ class ProcessFixture(ClusterFixture):
         self.site_ids = ["a", "b"]
         self.processes: dict[NodeName, subprocess.Popen[bytes]] = {}
         self.load_count = 0
+        self.cluster_id_line = ""
         self.write_scenario(self.site_ids)
 
     def get_port(self, name: NodeName) -> int:
@@ -35,7 +37,7 @@ class ProcessFixture(ClusterFixture):
             port = self.get_port(name)
             return f'address = "{self.host}:{port}"\nadmin_address = "{self.host}:{port + ADMIN_PORT_OFFSET}"\n'
 
-        tables = ['keys_directory = "keys"\n']
+        tables = [f'{self.cluster_id_line}keys_directory = "keys"\n']
         tables += [f'[[logic]]\nid = {node_id}\ndata_directory = "data/{node_id}"\n{format_addresses(node_id)}'
                    "snapshot_interval_entry_count = 1_000_000\n"  # A restart replays the whole log.
                    for node_id in logic_ids]
@@ -85,9 +87,28 @@ class ProcessFixture(ClusterFixture):
         wait_until(lambda: all((self.get_data_directory(node_id) / "node-identity").exists() for node_id in node_ids))
         self.kill_processes(*node_ids)
         shutil.copytree(self.cluster_directory / "data", self.cluster_directory / "copy")
+        self.start_ready_nodes(*node_ids)
+
+    def restore_cold_copy(self, *node_ids: int) -> None:
         for node_id in node_ids:
-            self.start_node(node_id)
-        self.wait_until_ready(*node_ids)
+            shutil.rmtree(self.get_data_directory(node_id))
+            (self.cluster_directory / "copy" / str(node_id)).rename(self.get_data_directory(node_id))
+
+    def recover_cluster(self, *options: object) -> str:
+        """Runs `recover` and puts the new id into the configuration. Returns the output."""
+        output = self.run_command("recover", *options)
+        [line] = re.findall('^cluster_id = ".*"\n', output, re.M)
+        self.config_path.write_text(line + self.config_path.read_text().removeprefix(self.cluster_id_line))
+        self.cluster_id_line = line
+        return output
+
+    def start_ready_nodes(self, *names: NodeName) -> None:
+        for name in names:
+            self.start_node(name)
+        self.wait_until_ready(*names)
+
+    def list_member_ids(self, node_id: int) -> list[int]:
+        return [member["id"] for member in self.get_node_status(node_id)["members"]]
 
     def get_data_directory(self, node_id: int) -> Path:
         return self.cluster_directory / "data" / str(node_id)
@@ -98,9 +119,9 @@ class ProcessFixture(ClusterFixture):
         return [code for code in codes if not code.startswith("slow_")]
 
     def get_record_path(self, node_id: int) -> Path:
-        """Returns the intact-disk record of a running node."""
+        """Returns the position record of a running single voter."""
         cluster_id = self.get_node_status(node_id)["consensus"]["cluster_id"]
-        [path] = Path(f"/dev/shm/twinrender-{os.geteuid()}").glob(f"{cluster_id:016x}-*-{node_id}")
+        [path] = Path(f"/dev/shm/twinrender-positions-{os.geteuid()}").glob(f"{cluster_id:016x}-*-{node_id}")
         return path
 
     def get_sync_block_path(self, name: NodeName) -> Path:

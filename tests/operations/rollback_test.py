@@ -74,7 +74,7 @@ class RollbackTest(ProcessFixture):
         self.assert_service_continues(players)
 
     def test_a_voter_moves_beside_a_dead_one(self) -> None:
-        self.start_cluster()
+        self.start_cluster([1, 2, 3, 4])
         players = self.start_players()
         self.wait_for_service(players)
         self.kill_processes(1)
@@ -83,7 +83,7 @@ class RollbackTest(ProcessFixture):
         self.config_path.write_text(self.config_path.read_text().replace(":12002", ":14002"))
         time.sleep(LONG_INACTIVITY_S)
         self.start_node(2)
-        self.wait_until_ready(2, 3)
+        self.wait_until_ready(2, 3, 4)
         self.wait_for_service(players)
 
     def test_edges_follow_the_successors_of_moved_voters(self) -> None:
@@ -106,18 +106,17 @@ class RollbackTest(ProcessFixture):
         self.wait_for_service(players)
 
     def test_a_voter_resumes_after_a_long_inactivity_beside_a_dead_one(self) -> None:
-        self.start_cluster()
+        self.start_cluster([1, 2, 3, 4])
         players = self.start_players()
         self.wait_for_service(players)
-        self.kill_processes(3)
+        self.kill_processes(4, "b")
         self.processes[1].send_signal(signal.SIGSTOP)
         time.sleep(LONG_INACTIVITY_S)
         self.processes[1].send_signal(signal.SIGCONT)
         self.wait_for_service(players)
-        self.kill_processes(1, 2)
+        self.kill_processes(1, 2, 3)
         time.sleep(LONG_INACTIVITY_S)
-        self.start_node(1)
-        self.start_node(2)
+        self.start_ready_nodes(1, 2, 3)
         self.wait_for_service(players)
 
     def test_a_single_voter_continues_from_a_copy_only_if_the_operator_accepts_that(self) -> None:
@@ -126,13 +125,13 @@ class RollbackTest(ProcessFixture):
         self.wait_for_service(self.start_players())
         self.kill_processes(*self.site_ids)
         self.kill_and_reboot_single_voter()
-        shutil.rmtree(self.get_data_directory(1))
-        (self.cluster_directory / "copy" / "1").rename(self.get_data_directory(1))
+        self.restore_cold_copy(1)
         for _ in range(2):
             self.assertEqual(self.start_node(1).wait(TIMEOUT_S), 2)
             self.assertRegex(self.get_log_path(1).read_text(), '"event":"failed",.*its data directory is a copy')
-        self.start_node(1, "--accept-data-loss")
-        self.wait_until_ready(1)
+        self.assertIn("MAY BE LOST", self.run_command("recover", "--confirm", expected_statuses=(2,)))
+        self.recover_cluster("--accept-data-loss")
+        self.start_ready_nodes(1)
 
     def test_a_single_voter_on_an_old_image_refuses_the_edges_that_saw_more(self) -> None:
         self.start_cluster([1])
@@ -164,11 +163,12 @@ class RollbackTest(ProcessFixture):
                 contents[:-ORIGIN_STAMP_SIZE] + stamp if path.name == "node-identity" else contents)
         for _ in range(2):
             self.start_node(1)
-            self.assertIn("--accept-data-loss", self.wait_for_condition(1, "lost_commits"))
+            self.assertIn("`recover`", self.wait_for_condition(1, "lost_commits"))
             self.assertFalse(self.is_ready(1))
             self.assertEqual(self.get_statistic(1, "subscribed_edge_count"), 0)
             self.kill_processes(1)
-        self.start_node(1, "--accept-data-loss")
+        self.recover_cluster("--accept-data-loss")
+        self.start_node(1)
         self.wait_until_ready(1, *self.site_ids)
 
 

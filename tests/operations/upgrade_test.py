@@ -30,7 +30,7 @@ class UpgradeTest(ProcessFixture):
         lock_descriptor = os.open("/dev/shm", os.O_RDONLY)
         self.addCleanup(os.close, lock_descriptor)
         fcntl.flock(lock_descriptor, fcntl.LOCK_EX)
-        self.write_config([1, 2, 3])
+        self.write_config(member["id"] for member in old_status["members"])
         self.run_command("keys", "generate")
         return old_status
 
@@ -66,6 +66,49 @@ class UpgradeTest(ProcessFixture):
         self.run_on_leader("restore", self.cluster_directory / "world.backup")
         # The backup precedes the sessions that the log added.
         wait_until(lambda: self.get_leader_status()["statistics"]["session_count"] == 2)
+
+    def check_growth_to_six_voters(self, release: str) -> None:
+        """The steps of the changelog."""
+        old_status = self.extract_release(release)
+        old_ids = [member["id"] for member in old_status["members"]]
+        self.start_ready_nodes(*old_ids)
+        input_count = old_status["statistics"]["applied_input_count"]
+        self.assertEqual(self.get_statistic(1, "applied_input_count"), input_count)
+        cluster_id = self.get_node_status(1)["consensus"]["cluster_id"]
+        self.cluster_id_line = f'cluster_id = "{cluster_id:016x}"\n'
+        self.write_config(old_ids)
+        self.start_ready_nodes(*self.site_ids)
+        players = self.start_players()
+        self.wait_for_service(players)
+        for node_id in range(len(old_ids) + 1, 7):
+            self.write_config(range(1, node_id + 1))
+            self.start_node(node_id)
+            self.run_on_leader("member", "add", node_id)
+        self.wait_until_ready(1, 2, 3, 4, 5, 6)
+        self.assertEqual([member["is_voter"] for member in self.get_leader_status()["members"]], [True] * 6)
+        self.kill_processes(1, 2)
+        self.wait_for_service(players)
+        self.assertGreater(self.get_statistic(6, "applied_input_count"), input_count)
+
+    def test_three_voters_of_the_first_release_grow_to_six(self) -> None:
+        self.check_growth_to_six_voters("0.1.0")
+
+    def test_three_voters_of_the_second_release_grow_to_six(self) -> None:
+        self.check_growth_to_six_voters("7415513")
+
+    def test_three_voters_of_version_0_3_0_grow_to_six(self) -> None:
+        self.check_growth_to_six_voters("fff7454")
+
+    def test_three_voters_of_version_0_5_2_grow_to_six(self) -> None:
+        self.check_growth_to_six_voters("25d9a97")
+
+    def test_five_voters_of_version_0_5_2_grow_to_six(self) -> None:
+        self.check_growth_to_six_voters("25d9a97-five-voters")
+
+    def test_a_cold_copy_of_version_0_5_2_is_recovered(self) -> None:
+        old_status = self.extract_release("25d9a97")
+        self.recover_cluster("--accept-data-loss")
+        self.check_upgrade(old_status, (), 0)
 
     def test_data_of_the_first_release_opens_whole(self) -> None:
         self.check_upgrade(self.extract_release("0.1.0"), ENTITY_COUNTS, CREATURE_LIFETIME_TICK_COUNT_MIN)

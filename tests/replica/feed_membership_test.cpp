@@ -36,6 +36,25 @@ TEST(ClusterChoice, first_answer_from_a_foreign_node_does_not_decide) {
   EXPECT_EQ(choice.get_cluster_id(), 7U);
 }
 
+TEST(ClusterChoice, configured_id_outweighs_a_majority) {
+  ClusterChoice choice(3, 7);
+  EXPECT_FALSE(choice.handle_answer(start_time, 0, 99));
+  EXPECT_FALSE(choice.handle_answer(start_time + 1h, 1, 99));
+  EXPECT_THAT(choice.list_foreign_nodes(), ElementsAre(Pair(0, 99), Pair(1, 99)));
+  EXPECT_TRUE(choice.handle_answer(start_time + 1h, 2, 7));
+}
+
+TEST(ClusterChoice, follows_a_successor_and_never_returns) {
+  ClusterChoice choice(3, 7);
+  EXPECT_TRUE(choice.handle_answer(start_time, 0, 7));
+  choice.follow_successor(6, 9);
+  EXPECT_EQ(choice.get_cluster_id(), 7U);
+  choice.follow_successor(7, 8);
+  EXPECT_TRUE(choice.is_foreign(0));
+  EXPECT_TRUE(choice.handle_answer(start_time, 2, 8));
+  EXPECT_FALSE(choice.handle_answer(start_time + 1h, 1, 7));
+}
+
 TEST(ClusterChoice, one_reachable_node_suffices_after_a_timeout) {
   ClusterChoice choice(3);
   EXPECT_FALSE(choice.handle_answer(start_time, 2, 7));

@@ -10,17 +10,28 @@
 
 namespace twinrender {
 
-/// Chooses the cluster that an edge belongs to for the rest of its run: the one of most of its configured feed nodes.
+/// Chooses the cluster that an edge belongs to: the configured one, or else that of most of its configured feed nodes.
+/// The edge leaves it only for a cluster that continues its world, after `recover` or `restore`.
 class ClusterChoice {
  public:
-  explicit ClusterChoice(std::size_t feed_node_count) : feed_node_count_(feed_node_count) {}
+  explicit ClusterChoice(std::size_t feed_node_count, std::uint64_t configured_id = 0)
+      : feed_node_count_(feed_node_count), configured_id_(configured_id) {}
+
+  void follow_successor(std::uint64_t predecessor_id, std::uint64_t successor_id) {
+    if (cluster_id_ == predecessor_id) {
+      cluster_id_ = successor_id;
+      aliases_.clear();
+    }
+  }
 
   /// Records a node's answer. Returns true if the node serves the chosen cluster. See FeedPong for aliases.
   bool handle_answer(TimePoint now, ConnectionId connection_id, std::uint64_t cluster_id,
                      const std::vector<std::uint64_t>& aliases = {}) {
     answers_[connection_id] = cluster_id;
     first_answer_time_ = std::min(first_answer_time_, now);
-    if (!cluster_id_) {
+    if (!cluster_id_ && configured_id_ != 0) {
+      cluster_id_ = cluster_id == configured_id_ ? std::optional(cluster_id) : std::nullopt;
+    } else if (!cluster_id_) {
       const std::size_t count = count_answers(cluster_id);
       const bool is_final = answers_.size() >= feed_node_count_ || now - first_answer_time_ >= answer_timeout;
       const bool is_most_common =
@@ -37,10 +48,16 @@ class ClusterChoice {
   }
 
   [[nodiscard]] const std::optional<std::uint64_t>& get_cluster_id() const { return cluster_id_; }
-  /// Returns the cluster of each connection whose last answer named another one.
+  /// Returns whether the connection's last answer named another cluster.
+  [[nodiscard]] bool is_foreign(ConnectionId connection_id) const {
+    const std::uint64_t own_id = cluster_id_.value_or(configured_id_);
+    const auto answer = answers_.find(connection_id);
+    return own_id != 0 && answer != answers_.end() && answer->second != own_id;
+  }
+  /// Returns the cluster of each foreign connection.
   [[nodiscard]] std::map<ConnectionId, std::uint64_t> list_foreign_nodes() const {
     std::map<ConnectionId, std::uint64_t> nodes = answers_;
-    std::erase_if(nodes, [&](const auto& answer) { return !cluster_id_ || answer.second == *cluster_id_; });
+    std::erase_if(nodes, [&](const auto& answer) { return !is_foreign(answer.first); });
     return nodes;
   }
 
@@ -53,6 +70,7 @@ class ClusterChoice {
   }
 
   std::size_t feed_node_count_;
+  std::uint64_t configured_id_;
   std::map<ConnectionId, std::uint64_t> answers_;
   TimePoint first_answer_time_ = never;
   std::optional<std::uint64_t> cluster_id_;

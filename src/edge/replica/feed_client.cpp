@@ -11,7 +11,7 @@ FeedClient::FeedClient(const FeedClientSettings& settings, const GameProfile& pr
       sender_(sender),
       empty_world_(profile, settings.should_corrupt_hidden_state),
       connections_(settings.feed_node_count + (settings.feed_node_ids.empty() ? 0 : spare_feed_node_count)),
-      cluster_choice_(settings.feed_node_count),
+      cluster_choice_(settings.feed_node_count, settings.cluster_id),
       spare_nodes_(settings.feed_node_ids, settings.boot_id, settings.logic_nodes),
       selector_(connections_, timing_, settings.preferred_feed_index, extend_hash(0, settings.boot_id) >> 1U) {
   check_invariant(settings.preferred_feed_index < settings.feed_node_count,
@@ -60,6 +60,7 @@ void FeedClient::handle_message(TimePoint now, ConnectionId connection_id, ByteV
 }
 
 void FeedClient::handle_pong(TimePoint now, ConnectionId connection_id, const FeedPong& pong) {
+  cluster_choice_.follow_successor(pong.predecessor_id, pong.cluster_id);
   if (!cluster_choice_.handle_answer(now, connection_id, pong.cluster_id, pong.cluster_aliases)) {
     return;
   }
@@ -75,6 +76,10 @@ void FeedClient::handle_pong(TimePoint now, ConnectionId connection_id, const Fe
 
 void FeedClient::handle_update(TimePoint now, ConnectionId connection_id, const FeedUpdate& update) {
   connections_[connection_id]->count_update();
+  if (cluster_choice_.is_foreign(connection_id)) {
+    // The subscription began before the edge followed a successor.
+    return;
+  }
   if (!connections_[connection_id]->handle_update(now, update, empty_world_)) {
     ++statistics_.malformed_message_count;
     selector_.handle_failure(now, connection_id, FeedChangeReason::malformed_update);

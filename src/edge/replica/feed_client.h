@@ -23,6 +23,8 @@ struct FeedClientSettings {
   std::vector<std::uint64_t> feed_node_ids;
   /// Every configured logic node. They stand for the membership until a feed has named it.
   std::vector<FeedNode> logic_nodes;
+  /// The only cluster that the edge joins, or 0 for that of most feed nodes.
+  std::uint64_t cluster_id = 0;
 };
 
 struct FeedOutput {

@@ -102,7 +102,8 @@ class Consensus::Implementation {
       return;
     }
     const ClusterId cluster_id = context.store.get_identity().cluster_id;
-    const bool is_foreign = cluster_id != 0 && message->cluster_id != 0 && message->cluster_id != cluster_id;
+    const ClusterId expected_id = cluster_id != 0 ? cluster_id : context.settings.cluster_id;
+    const bool is_foreign = expected_id != 0 && message->cluster_id != 0 && message->cluster_id != expected_id;
     if (!is_foreign || !context.channel.has_address(sender_id)) {
       context.channel.learn_address(sender_id, message->sender_address);
     }
@@ -139,13 +140,15 @@ class Consensus::Implementation {
     if (foreign_peers.size() < member_count_max || foreign_peers.contains(sender_id)) {
       foreign_peers[sender_id] = {message.cluster_id, now};
     }
-    if (const auto* request = std::get_if<PositionRequest>(&message.body)) {
+    // Without an id, the reply would count as that of an empty member.
+    if (const auto* request = std::get_if<PositionRequest>(&message.body);
+        request != nullptr && context.store.get_identity().cluster_id != 0) {
       context.channel.send_message(sender_id, make_position_reply(context, request->nonce));
     }
     const auto is_in_senders_cluster = [&](NodeId id) {
       return foreign_peers.contains(id) && foreign_peers.at(id).cluster_id == message.cluster_id;
     };
-    if (recovery.get_gate_passage() == GatePassage::waiting &&
+    if (context.settings.cluster_id == 0 && recovery.get_gate_passage() == GatePassage::waiting &&
         has_voter_majority(context.settings.seed_members, is_in_senders_cluster)) {
       throw InputError(fmt::format(
           "the data directory of node {} belongs to cluster {:016x}, but a majority of the configured voters belong to "

@@ -40,6 +40,8 @@ class ReplicatedStateMachine {
   virtual ~ReplicatedStateMachine() = default;
   /// Receives each committed entry once, in log order.
   virtual void apply_entry(TimePoint now, ByteView entry) = 0;
+  /// Takes the entry with which `recover` has continued the log of predecessor_id.
+  virtual void apply_recovery(ClusterId /*predecessor_id*/) {}
   /// Appends the next part of a snapshot, and returns true after the last. Entries are applied between the parts, and
   /// the snapshot holds the state at its first part. restore_snapshot() abandons it. A call may append nothing.
   virtual bool append_snapshot_part(Bytes& output) = 0;
@@ -77,9 +79,8 @@ struct ConsensusSettings {
   /// The operator's statement that the cluster is new, with seed_members as its first membership. It has no effect on
   /// a disk that holds a log.
   bool should_bootstrap = false;
-  /// The operator's statement that a sole voter should continue from the best log that it finds, although that log may
-  /// lack acknowledged entries.
-  bool accepts_data_loss = false;
+  /// The only cluster that the node joins, or 0 for any that `recover` has not created.
+  ClusterId cluster_id = 0;
   std::uint64_t snapshot_interval_entry_count = 450;
   std::uint32_t random_seed = 0;
   /// Must outlive the node. It may be null.

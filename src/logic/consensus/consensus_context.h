@@ -9,6 +9,7 @@
 #include "logic/consensus/lost_time_detector.h"
 #include "logic/consensus/peer_channel.h"
 #include "logic/consensus/reply_latencies.h"
+#include "logic/consensus/survivor.h"
 
 namespace twinrender {
 
@@ -16,7 +17,7 @@ namespace twinrender {
 struct ConsensusContext {
   ConsensusContext(ConsensusSettings initial_settings, Disk& disk, PeerSender& peers)
       : settings(std::move(initial_settings)),
-        store(disk),
+        store(apply_recovery_result(disk, settings.cluster_id)),
         log(store.get_log()),
         channel(settings, store, generation, peers),
         copy_server(store),

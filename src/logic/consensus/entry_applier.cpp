@@ -38,6 +38,8 @@ void EntryApplier::apply_entries(TimePoint now) {
     if (const EntryView entry = log.get_entry(applied_position_.index); entry.kind == EntryKind::command) {
       size += entry.data.size();
       state_machine_.apply_entry(now, entry.data);
+    } else if (const std::optional<FoundingEntry> founding = decode_founding_entry(entry)) {
+      state_machine_.apply_recovery(founding->predecessor_id);
     }
   }
   deadline_ = applied_position_.index < last_index ? now : never;

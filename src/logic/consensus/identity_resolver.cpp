@@ -18,8 +18,11 @@ constexpr std::string_view conflict_advice = "move each directory away that is o
 }  // namespace
 
 IdentityReply make_identity_reply(const ConsensusContext& context, Nonce nonce) {
-  return {make_position_reply(context, nonce), context.store.get_identity(), context.store.get_fingerprint(),
-          context.settings.should_bootstrap};
+  return {.position = make_position_reply(context, nonce),
+          .identity = context.store.get_identity(),
+          .fingerprint = context.store.get_fingerprint(),
+          .should_bootstrap = context.settings.should_bootstrap,
+          .founding_term = context.store.get_incarnation().founding_term};
 }
 
 IdentityResolver::IdentityResolver(TimePoint now, ConsensusContext& context,
@@ -101,18 +104,19 @@ std::optional<IdentityResolver::Result> IdentityResolver::resolve_identity(TimeP
     }
   }
   for (const auto& [id, reply] : replies_) {
-    if (reply.identity.cluster_id != 0 && is_established(now, reply.identity.cluster_id)) {
-      return adopt_identity(reply.identity);
+    const ClusterId cluster_id = reply.identity.cluster_id;
+    if (cluster_id == 0) {
+      continue;
     }
-    if (reply.identity.cluster_id != 0 && is_empty && is_own_learner(reply.position)) {
-      if (!context_.settings.accepts_data_loss) {
-        throw InputError(fmt::format(
-            "the data directory of node {} is empty, but node {} holds a log of cluster {:016x} with it as the only "
-            "voter. Put the current directory back, or start once with --accept-data-loss to continue from that log, "
-            "which may lack acknowledged inputs",
-            context_.settings.node_id, id, reply.identity.cluster_id));
-      }
-      return adopt_identity(reply.identity);
+    if (is_empty && is_own_learner(reply.position) && reply.position.last_position.term != reply.founding_term) {
+      throw InputError(fmt::format(
+          "the data directory of node {} is empty, but node {} holds a log of cluster {:016x} with it as the only "
+          "voter. Put the current directory back, or run `recover` to continue from that log, which may lack "
+          "acknowledged inputs",
+          context_.settings.node_id, id, cluster_id));
+    }
+    if (cluster_id == context_.settings.cluster_id || is_established(now, cluster_id)) {
+      return adopt_identity(reply);
     }
   }
   const HistoryComparison comparison = compare_histories(replies_);
@@ -194,7 +198,8 @@ bool IdentityResolver::is_identity_damaged() const {
   return std::ranges::count(context_.store.get_damaged_files(), identity_file_name) > 0;
 }
 
-IdentityResolver::Result IdentityResolver::adopt_identity(const NodeIdentity& peer_identity) const {
+IdentityResolver::Result IdentityResolver::adopt_identity(const IdentityReply& reply) const {
+  const NodeIdentity& peer_identity = reply.identity;
   const NodeId node_id = context_.settings.node_id;
   const bool has_log = context_.log.get_last_index() != 0;
   // A log that does not list this node as a learner, at its configured address, may be another cluster's only copy.
@@ -210,7 +215,7 @@ IdentityResolver::Result IdentityResolver::adopt_identity(const NodeIdentity& pe
                     "{:016x}, to which its peers belong; move it away and start the node with an empty one",
                     node_id, peer_identity.cluster_id));
   }
-  return {{node_id, peer_identity.cluster_id, peer_identity.migrated_fingerprints}, has_log};
+  return {{node_id, peer_identity.cluster_id, peer_identity.migrated_fingerprints}, has_log, reply.founding_term};
 }
 
 /// Without a majority of the seed voters, which may be outdated or empty, no voter may hold other data.
@@ -230,9 +235,14 @@ bool IdentityResolver::is_established(TimePoint now, ClusterId cluster_id) const
     }
   }
   // A founder that draws again asks only the voters, so a learner must wait until a majority holds the id.
-  const bool is_unanimous = is_held_by_voter && has_voter(members, settings.node_id) &&
-                            context_.log.get_last_index() == 0 && has_all_replies(members);
-  return (is_unanimous || has_majority(members, cluster_id)) &&
+  const bool is_empty_voter =
+      is_held_by_voter && has_voter(members, settings.node_id) && context_.log.get_last_index() == 0;
+  // A quorum that needs this empty voter may have no other majority. It still includes two holders.
+  const bool completes_majority =
+      count_voters(members) >= rollback_tolerant_voter_count_min && has_voter_majority(members, [&](NodeId id) {
+        return id == settings.node_id || (replies_.contains(id) && replies_.at(id).identity.cluster_id == cluster_id);
+      });
+  return ((is_empty_voter && (has_all_replies(members) || completes_majority)) || has_majority(members, cluster_id)) &&
          (has_all_replies(settings.seed_members) || now >= start_time_ + RejoinGate::optional_reply_timeout);
 }
 

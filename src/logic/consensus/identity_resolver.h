@@ -8,7 +8,7 @@ namespace twinrender {
 /// Finds the cluster id of a node whose disk has none, because it is empty or has format version 1.
 ///
 /// One voter, the founder, draws the id once all voters have replied that they have none, and their logs belong to one
-/// history. Every other node copies it.
+/// history. Every other node copies it. An id that the configuration names needs only one holder.
 /// A node that tells a new start of a peer that it has no id discards all earlier replies, so that it never adopts the
 /// id of a founder that has lost its disk and draws again.
 class IdentityResolver {
@@ -17,6 +17,7 @@ class IdentityResolver {
     NodeIdentity identity;
     /// Nothing proves that the log belongs to the cluster: it is a late learner's, or its identity is damaged.
     bool must_discard_log = false;
+    Term founding_term = 0;  ///< See IncarnationFile.
   };
 
   IdentityResolver(TimePoint now, ConsensusContext& context, const ReplicatedStateMachine& state_machine);
@@ -48,7 +49,7 @@ class IdentityResolver {
   [[nodiscard]] bool is_identity_damaged() const;
   [[nodiscard]] std::optional<ClusterId> derive_cluster_id() const;
   [[nodiscard]] bool is_founder(TimePoint now) const;
-  [[nodiscard]] Result adopt_identity(const NodeIdentity& peer_identity) const;
+  [[nodiscard]] Result adopt_identity(const IdentityReply& reply) const;
 
   ConsensusContext& context_;
   const ReplicatedStateMachine& state_machine_;

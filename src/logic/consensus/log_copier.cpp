@@ -21,10 +21,7 @@ LogCopier::LogCopier(TimePoint now, ConsensusContext& context, Progress& progres
       previous_index_(context.log.get_commit_index()),
       start_term_(context.store.get_term()),
       source_message_time_(now) {
-  if (std::exchange(progress_.source_id, source_id) != source_id) {
-    progress_.partial_snapshot = {};
-    progress_.voters = get_voters(context.log.get_latest_members());
-  }
+  select_source(source_id);
   if (const std::optional<TimePoint> start_time = std::exchange(progress_.silence_start_time, std::nullopt)) {
     progress_.silence_timeout = std::min(2 * (now - *start_time), retry_interval_max);
   }
@@ -32,6 +29,27 @@ LogCopier::LogCopier(TimePoint now, ConsensusContext& context, Progress& progres
     context.channel.send_message(source_id, context.make_position_request(0));
   }
   start_request(now);
+}
+
+void LogCopier::select_source(NodeId source_id) {
+  Source& source = progress_.source;
+  Source& former_source = progress_.former_source;
+  if (source.id == source_id) {
+    return;
+  }
+  if (former_source.id == source_id || source.received_size > former_source.received_size) {
+    std::swap(source, former_source);
+  }
+  if (source.id != source_id) {
+    source = {source_id};
+  }
+  progress_.voters = get_voters(context_.log.get_latest_members());
+}
+
+bool LogCopier::prefers_former_source() const {
+  const Source& source = progress_.source;
+  return get_state() == State::running && !source.partial_snapshot.empty() &&
+         progress_.former_source.received_size > source.received_size;
 }
 
 void LogCopier::handle_reply(TimePoint now, Term term, const CopyReply& reply) {
@@ -50,6 +68,9 @@ void LogCopier::handle_reply(TimePoint now, Term term, const CopyReply& reply) {
   } else {
     store_chunk(std::get<SnapshotChunk>(reply.content));
     target_ = reply.last_position;
+    if (prefers_former_source()) {
+      context_.channel.send_message(progress_.former_source.id, context_.make_position_request(0));
+    }
   }
   progress_.retry_interval = std::clamp(2 * (now - send_times_[attempt_index]), retry_interval_min, retry_interval_max);
   has_measured_link_ = true;
@@ -57,10 +78,16 @@ void LogCopier::handle_reply(TimePoint now, Term term, const CopyReply& reply) {
 }
 
 void LogCopier::observe_message(TimePoint now, NodeId sender_id, const PeerMessage& message) {
+  if (const auto* reply = std::get_if<PositionReply>(&message.body);
+      reply != nullptr && sender_id == progress_.former_source.id && reply->last_position >= target_ &&
+      prefers_former_source()) {
+    select_source(sender_id);
+    start_request(now);
+  }
   const bool is_append_request = std::holds_alternative<AppendRequest>(message.body);
   const auto* relayed = std::get_if<RelayedAppendRequest>(&message.body);
   bool is_awaited = false;
-  if (sender_id == progress_.source_id) {
+  if (sender_id == progress_.source.id) {
     source_message_time_ = now;
     candidate_ids_.clear();
     if (const auto* reply = std::get_if<PositionReply>(&message.body)) {
@@ -72,7 +99,7 @@ void LogCopier::observe_message(TimePoint now, NodeId sender_id, const PeerMessa
     const NodeId node_id = context_.settings.node_id;
     const auto lacks_leader = [&](NodeId id) { return id == node_id || candidate_ids_.contains(id); };
     is_awaited = has_voter(progress_.voters, node_id) && has_voter_majority(progress_.voters, lacks_leader);
-  } else if (is_append_request || (relayed != nullptr && relayed->leader_id != progress_.source_id)) {
+  } else if (is_append_request || (relayed != nullptr && relayed->leader_id != progress_.source.id)) {
     is_awaited = message.term > start_term_;
   }
   if (is_awaited && now >= source_message_time_ + progress_.silence_timeout) {
@@ -110,8 +137,8 @@ void LogCopier::send_request(TimePoint now) {
   retry_time_ = never;
   if (get_state() == State::running) {
     context_.channel.send_message(
-        progress_.source_id, CopyRequest{first_nonce_ + send_times_.size(), previous_index_, progress_.snapshot_index,
-                                         progress_.partial_snapshot.size()});
+        progress_.source.id, CopyRequest{first_nonce_ + send_times_.size(), previous_index_,
+                                         progress_.source.snapshot_index, progress_.source.partial_snapshot.size()});
     // Each repetition draws another reply, which an unknown link may be too slow to carry.
     retry_time_ = now + progress_.retry_interval * (has_measured_link_ ? 1 : 1 << send_times_.size());
     send_times_.push_back(now);
@@ -142,7 +169,7 @@ void LogCopier::store_entries(const EntryBatch& batch, const CopyReply& reply) {
 }
 
 void LogCopier::store_chunk(const SnapshotChunk& chunk) {
-  Bytes& partial_snapshot = progress_.partial_snapshot;
+  Bytes& partial_snapshot = progress_.source.partial_snapshot;
   if (chunk.offset == 0) {
     partial_snapshot.clear();
   }
@@ -151,7 +178,8 @@ void LogCopier::store_chunk(const SnapshotChunk& chunk) {
     return;
   }
   partial_snapshot.insert(partial_snapshot.end(), chunk.data.begin(), chunk.data.end());
-  progress_.snapshot_index = chunk.snapshot_index;
+  progress_.source.snapshot_index = chunk.snapshot_index;
+  progress_.source.received_size = partial_snapshot.size();
   if (!chunk.is_last) {
     return;
   }

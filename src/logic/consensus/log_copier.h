@@ -15,11 +15,20 @@ class LogCopier {
 
   static constexpr Duration retry_interval_min = 60ms;
 
-  /// What a failed copy leaves to the next, so that a slow or lossy link does not restart it forever.
-  struct Progress {
-    NodeId source_id = 0;
+  struct Source {
+    NodeId id = 0;
     LogIndex snapshot_index = 0;
     Bytes partial_snapshot;
+    /// Of its snapshot, also once that is complete, since only this source retains the later entries.
+    std::size_t received_size = 0;
+  };
+
+  /// What a failed copy leaves to the next, so that a slow or lossy link does not restart it forever.
+  struct Progress {
+    Source source;
+    /// The snapshots of two peers differ, and a large one outlasts elections. So the copy returns to a former source
+    /// that has sent more than the current one, as soon as that one answers.
+    Source former_source;
     /// Those of the source once it has named them, since this node's log may still list a removed voter.
     Membership voters;
     Duration retry_interval = retry_interval_min;
@@ -40,6 +49,8 @@ class LogCopier {
   [[nodiscard]] State get_state() const;
 
  private:
+  void select_source(NodeId source_id);
+  [[nodiscard]] bool prefers_former_source() const;
   void start_request(TimePoint now);
   void send_request(TimePoint now);
   void store_entries(const EntryBatch& batch, const CopyReply& reply);

@@ -24,6 +24,10 @@ ChainLink extend_chain(LogPosition previous_position, ChainLink previous_link, c
   return {std::max<EntryHash>(extend_hash(previous_link.hash, checksum), 1), previous_link.leader_id};
 }
 
+std::optional<FoundingEntry> decode_founding_entry(const EntryView& entry) {
+  return entry.kind == EntryKind::membership ? decode_message<FoundingEntry>(entry.data) : std::nullopt;
+}
+
 bool EntryBatch::is_well_formed() const {
   if (!previous.is_well_formed()) {
     return false;

@@ -68,6 +68,17 @@ struct EntryBatch {
 /// In ascending order of id.
 using Membership = std::vector<Member>;
 
+/// The data of the membership entry with which `recover` continues a log. It starts a term.
+struct FoundingEntry {
+  Membership members;
+  ClusterId predecessor_id = 0;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.members, self.predecessor_id); }
+};
+
+/// Returns nothing for any other entry.
+[[nodiscard]] std::optional<FoundingEntry> decode_founding_entry(const EntryView& entry);
+
 /// A membership and the index of the entry that holds it.
 struct IndexedMembership {
   LogIndex index = 0;

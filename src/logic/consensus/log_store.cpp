@@ -10,6 +10,12 @@
 
 namespace twinrender {
 
+std::optional<IncarnationFile> read_incarnation_file(const Disk& disk) {
+  return std::ranges::count(disk.list_files(), incarnation_file_name) == 0
+             ? IncarnationFile{}
+             : decode_incarnation_file(disk.read_file(incarnation_file_name));
+}
+
 LogStore::LogStore(Disk& disk) : disk_(disk) {
   const std::vector<std::string> names = disk_.list_files();
   if (std::ranges::find(names, snapshot_file_name) != names.end()) {
@@ -17,6 +23,11 @@ LogStore::LogStore(Disk& disk) : disk_(disk) {
     if (!damaged_files_.empty()) {
       damaged_copies_.push_back({"damaged-snapshot", std::exchange(encoded_snapshot_, std::make_shared<Bytes>())});
     }
+  }
+  if (std::optional<IncarnationFile> incarnation = read_incarnation_file(disk_)) {
+    incarnation_ = std::move(*incarnation);
+  } else {
+    damaged_files_.emplace_back(incarnation_file_name);
   }
   if (std::ranges::find(names, identity_file_name) != names.end()) {
     load_identity_file();
@@ -53,14 +64,24 @@ void LogStore::load_identity_file() {
   }
 }
 
-void LogStore::load_identity(const std::string& file_name, const NodeIdentity& identity) {
+void LogStore::load_identity(const std::string& file_name, NodeIdentity identity) {
+  if (std::ranges::count(incarnation_.replaced_ids, identity.cluster_id) > 0) {
+    identity = {identity.node_id, incarnation_.cluster_id};
+  }
   if (identity_.cluster_id != 0 &&
       (identity.cluster_id != identity_.cluster_id || identity.node_id != identity_.node_id)) {
     throw InputError(fmt::format(
         "{} belongs to node {} of cluster {:016x}, but other files in the data directory to node {} of cluster {:016x}",
         file_name, identity.node_id, identity.cluster_id, identity_.node_id, identity_.cluster_id));
   }
-  identity_ = identity;
+  identity_ = std::move(identity);
+}
+
+void LogStore::check_node_id(NodeId node_id) const {
+  if (identity_.cluster_id != 0 && identity_.node_id != node_id) {
+    throw InputError(fmt::format("the data directory belongs to node {} of cluster {:016x}, but this is node {}",
+                                 identity_.node_id, identity_.cluster_id, node_id));
+  }
 }
 
 void LogStore::find_missing_files() {
@@ -137,6 +158,11 @@ void LogStore::load_entry(const EntryRecord& record) {
     log_.rewind_to(record.previous.index);
     log_.put_entry(record.previous.index + 1, record.entry);
     log_.advance_commit_index(record.commit_index);
+    if (decode_founding_entry(record.entry)) {
+      // The operator has accepted the log up to here as complete.
+      has_lost_entries_ = false;
+      commit_index_after_gap_ = 0;
+    }
   } else {
     has_lost_entries_ = true;
   }
@@ -150,6 +176,12 @@ void LogStore::set_identity(const NodeIdentity& identity) {
   identity_ = identity;
   start_segment(log_.get_last_index());
   identity_sequence_ = term_sequence_ = last_sequence_;
+}
+
+void LogStore::put_incarnation(const IncarnationFile& incarnation) {
+  incarnation_ = incarnation;
+  auto file = std::make_shared<Bytes>(encode_incarnation_file(incarnation));
+  submit_operation(DiskQueue::log, ReplaceFile{incarnation_file_name, std::move(file)});
 }
 
 void LogStore::discard_log() {
@@ -211,8 +243,8 @@ void LogStore::handle_completion(const DiskCompletion& completion) {
   if (!completion.error.empty()) {
     throw DiskError(completion.error);
   }
+  completed_sequences_.at(static_cast<std::size_t>(completion.queue)) = completion.sequence;
   if (completion.queue == DiskQueue::log) {
-    completed_log_sequence_ = completion.sequence;
     while (!pending_entries_.empty() && pending_entries_.front().sequence <= completion.sequence) {
       durable_index_ = pending_entries_.front().index;
       pending_entries_.pop_front();
@@ -288,13 +320,14 @@ std::uint64_t LogStore::write_record(const LogRecord& record) {
 std::uint64_t LogStore::submit_operation(DiskQueue queue, DiskOperation operation) {
   for (ReplaceFile& copy : std::exchange(damaged_copies_, {})) {
     disk_.submit_operation(DiskQueue::background, ++last_sequence_, std::move(copy));
+    submitted_sequences_.at(static_cast<std::size_t>(DiskQueue::background)) = last_sequence_;
   }
   if (queue == DiskQueue::log && position_before_copy_) {
     deferred_operations_.emplace_back(++last_sequence_, std::move(operation));
   } else {
     disk_.submit_operation(queue, ++last_sequence_, std::move(operation));
   }
-  return last_sequence_;
+  return submitted_sequences_.at(static_cast<std::size_t>(queue)) = last_sequence_;
 }
 
 void LogStore::remove_obsolete_segments() {

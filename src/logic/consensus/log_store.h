@@ -1,10 +1,15 @@
 #pragma once
 
+#include <array>
+
 #include "logic/consensus/disk_monitor.h"
 #include "logic/consensus/memory_log.h"
 #include "logic/consensus/storage_format.h"
 
 namespace twinrender {
+
+/// Returns an empty one if the file is absent, and nothing if it is damaged.
+[[nodiscard]] std::optional<IncarnationFile> read_incarnation_file(const Disk& disk);
 
 /// The identity, the term, the log and the snapshot. A change takes effect in memory at once, and becomes durable
 /// later. Votes are not stored: a node that starts in a term assumes that it has already voted in it.
@@ -16,6 +21,9 @@ class LogStore {
   [[nodiscard]] const MemoryLog& get_log() const { return log_; }
   /// Its ids are 0 if the disk is empty or has format version 1.
   [[nodiscard]] const NodeIdentity& get_identity() const { return identity_; }
+  /// Throws InputError if the files belong to another node.
+  void check_node_id(NodeId node_id) const;
+  [[nodiscard]] const IncarnationFile& get_incarnation() const { return incarnation_; }
   /// Returns a checksum of the data that was loaded without an identity.
   [[nodiscard]] std::uint64_t get_fingerprint() const { return fingerprint_; }
   [[nodiscard]] Term get_term() const { return term_; }
@@ -40,15 +48,18 @@ class LogStore {
     return !pending_records_.empty() &&
            (deferred_operations_.empty() || pending_records_.front().sequence < deferred_operations_.front().first);
   }
-  [[nodiscard]] bool is_identity_durable() const { return completed_log_sequence_ >= identity_sequence_; }
+  [[nodiscard]] bool has_pending_operation() const { return submitted_sequences_ != completed_sequences_; }
+  [[nodiscard]] bool is_identity_durable() const { return get_completed_log_sequence() >= identity_sequence_; }
   [[nodiscard]] LogIndex get_durable_index() const { return durable_index_; }
-  [[nodiscard]] bool is_term_durable() const { return completed_log_sequence_ >= term_sequence_; }
+  [[nodiscard]] bool is_term_durable() const { return get_completed_log_sequence() >= term_sequence_; }
   /// The term and all entries are durable.
   [[nodiscard]] bool is_log_durable() const { return is_term_durable() && pending_entries_.empty(); }
   [[nodiscard]] bool is_snapshot_durable() const { return snapshot_sequence_ == 0; }
 
   /// Only for a store without an identity. The term counts as durable only once the identity is.
   void set_identity(const NodeIdentity& identity);
+  /// It changes get_identity() only when the directory is loaded again.
+  void put_incarnation(const IncarnationFile& incarnation);
   /// Removes the term, the log and the snapshot. Only before the first write.
   void discard_log();
   /// Has no effect if term is not higher than the current one.
@@ -79,9 +90,12 @@ class LogStore {
     WriteCounter counter;
   };
 
+  [[nodiscard]] std::uint64_t get_completed_log_sequence() const {
+    return completed_sequences_[static_cast<std::size_t>(DiskQueue::log)];
+  }
   void load_snapshot();
   void load_identity_file();
-  void load_identity(const std::string& file_name, const NodeIdentity& identity);
+  void load_identity(const std::string& file_name, NodeIdentity identity);
   void find_missing_files();
   void compute_fingerprint();
   /// Returns the file's contents if it is damaged.
@@ -98,6 +112,7 @@ class LogStore {
   Disk& disk_;
   MemoryLog log_;
   NodeIdentity identity_;
+  IncarnationFile incarnation_;
   std::uint64_t fingerprint_ = 0;
   Term term_ = 0;
   std::shared_ptr<const Bytes> encoded_snapshot_ = std::make_shared<Bytes>();
@@ -121,7 +136,9 @@ class LogStore {
   std::size_t segment_count_since_snapshot_ = 0;
 
   std::uint64_t last_sequence_ = 0;
-  std::uint64_t completed_log_sequence_ = 0;
+  /// The last ones of each DiskQueue.
+  std::array<std::uint64_t, disk_queue_count> submitted_sequences_{};
+  std::array<std::uint64_t, disk_queue_count> completed_sequences_{};
   std::uint64_t identity_sequence_ = 0;
   std::uint64_t term_sequence_ = 0;
   std::uint64_t snapshot_sequence_ = 0;  ///< 0 if no snapshot is being written.

@@ -186,9 +186,11 @@ struct IdentityReply {
   std::vector<LogPosition> term_ends;
   /// For the request's hash_indexes that such a log holds.
   std::vector<IndexedHash> state_hashes;
+  Term founding_term = 0;  ///< See IncarnationFile.
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.position, self.identity, self.fingerprint, self.should_bootstrap, self.term_ends, self.state_hashes);
+    visit(self.position, self.identity, self.fingerprint, self.should_bootstrap, self.term_ends, self.state_hashes,
+          self.founding_term);
   }
 };
 

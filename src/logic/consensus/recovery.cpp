@@ -21,9 +21,14 @@ Recovery::Recovery(TimePoint now, ConsensusContext& context, const ReplicatedSta
     : context_(context) {
   const ConsensusSettings& settings = context.settings;
   const NodeIdentity& identity = context.store.get_identity();
-  if (identity.cluster_id != 0 && identity.node_id != settings.node_id) {
-    throw InputError(fmt::format("the data directory belongs to node {} of cluster {:016x}, but this is node {}",
-                                 identity.node_id, identity.cluster_id, settings.node_id));
+  context.store.check_node_id(settings.node_id);
+  if (identity.cluster_id != 0 && settings.cluster_id != 0 && identity.cluster_id != settings.cluster_id) {
+    throw InputError(fmt::format(
+        "the data directory of node {} belongs to cluster {:016x}, but the configuration has cluster_id={:016x}. If "
+        "the "
+        "cluster was recovered without this node, move the directory away and start with an empty one. To continue "
+        "from it instead, run `recover`",
+        settings.node_id, identity.cluster_id, settings.cluster_id));
   }
   const bool is_empty = context.log.get_last_index() == 0;
   if (!is_empty && context.log.get_membership_at(1).members.empty()) {
@@ -32,12 +37,14 @@ Recovery::Recovery(TimePoint now, ConsensusContext& context, const ReplicatedSta
   const Membership& members = is_empty ? settings.seed_members : context.log.get_latest_members();
   if (context.store.has_lost_entries() && !context.store.get_damaged_files().empty() &&
       is_sole_voter(members, settings.node_id)) {
-    throw DiskError(fmt::format("{} is corrupt and node {} is the only voter; restore the data directory from a backup",
-                                context.store.get_damaged_files().front(), settings.node_id));
+    throw DiskError(
+        fmt::format("{} is corrupt and node {} is the only voter; put an intact directory back, or run `recover`",
+                    context.store.get_damaged_files().front(), settings.node_id));
   }
   if (!context.store.get_missing_files().empty() && is_sole_voter(members, settings.node_id)) {
-    throw DiskError(fmt::format("{} is missing and node {} is the only voter; restore the data directory from a backup",
-                                context.store.get_missing_files(), settings.node_id));
+    throw DiskError(
+        fmt::format("{} is missing and node {} is the only voter; put an intact directory back, or run `recover`",
+                    context.store.get_missing_files(), settings.node_id));
   }
   if (identity.cluster_id == 0) {
     resolver_.emplace(now, context, state_machine);
@@ -142,7 +149,7 @@ bool Recovery::advance_phase(TimePoint now) {
     const bool has_finished = copier_->get_state() == LogCopier::State::finished;
     copier_.reset();
     if (has_finished) {
-      copy_progress_ = {};
+      copy_progress_ = {{.id = copy_progress_.source.id, .received_size = copy_progress_.source.received_size}};
     }
     if (std::exchange(is_copy_required_, false) && !has_finished) {
       restart_gate(now);
@@ -176,15 +183,28 @@ std::vector<NodeId> Recovery::get_awaited_voter_ids() const {
 }
 
 void Recovery::adopt_identity(TimePoint now, const IdentityResolver::Result& result) {
+  if (result.founding_term != 0) {
+    check_recovered_id(result.identity.cluster_id, context_.settings.cluster_id);
+  }
+  if (const ClusterId configured_id = context_.settings.cluster_id;
+      configured_id != 0 && configured_id != result.identity.cluster_id) {
+    throw InputError(
+        fmt::format("the configuration has cluster_id={:016x}, which no node holds. A new or migrated cluster draws "
+                    "its own id, so delete that key",
+                    configured_id));
+  }
   if (result.must_discard_log) {
     context_.store.discard_log();
+  }
+  if (result.founding_term != 0) {
+    context_.store.put_incarnation({result.identity.cluster_id, result.founding_term});
   }
   context_.store.set_identity(result.identity);
   start_first_gate(now);
 }
 
 void Recovery::adopt_gate_result(TimePoint now, const RejoinGate::Result& result) {
-  if (result.is_sole_voter && !context_.has_participated && !context_.settings.accepts_data_loss) {
+  if (result.is_sole_voter && !context_.has_participated) {
     check_sole_voter_log(result.recovery_position);
   }
   context_.generation = result.generation;
@@ -217,8 +237,7 @@ void Recovery::check_sole_voter_log(LogPosition best_position) const {
 void Recovery::refuse_old_log(std::string_view evidence) const {
   throw InputError(
       fmt::format("node {} is the only voter, and may lack acknowledged inputs: {}. Put the current data directory and "
-                  "configuration back, or start once with --accept-data-loss to continue from this log, as for the "
-                  "restore of a cold copy",
+                  "configuration back, or run `recover` to continue from this log, as after a move or from a cold copy",
                   context_.settings.node_id, evidence));
 }
 

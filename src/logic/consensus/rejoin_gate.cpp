@@ -117,7 +117,7 @@ void RejoinGate::handle_timeout(TimePoint now) {
 
 void RejoinGate::send_requests() {
   Membership receivers = get_best_reply().second.members;
-  if (is_sole_voter(receivers, context_.settings.node_id) && !context_.settings.accepts_data_loss) {
+  if (is_sole_voter(receivers, context_.settings.node_id)) {
     // Only a learner can reveal that a sole voter has moved, and the old machine's configuration may list none.
     receivers = context_.log.get_latest_members();
   }
@@ -152,6 +152,10 @@ std::optional<RejoinGate::Result> RejoinGate::try_pass(TimePoint now) {
     return Result{term_, context_.log.get_last_position(), node_id, GatePassage::all_voters};
   }
   const auto& [holder_id, best] = get_best_reply();
+  if (best.last_position.term < context_.store.get_incarnation().founding_term) {
+    // Unfinished copies of a recovered log are no old disks: all voters but its holder may have one.
+    return std::nullopt;
+  }
   Result result{term_, best.last_position, holder_id, choose_passage(now), best.last_position};
   result.is_sole_voter = is_sole_voter(best.members, node_id);
   // A sole voter's disk may date from before other nodes became voters.

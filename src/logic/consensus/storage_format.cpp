@@ -57,6 +57,10 @@ bool is_well_formed(const SnapshotView& snapshot) {
   return snapshot.is_well_formed();
 }
 
+bool is_well_formed(const IncarnationFile& file) {
+  return (file.cluster_id == 0) == (file.founding_term == 0);
+}
+
 bool is_well_formed(const IdentityFile& file) {
   return file.identity.node_id != 0 && file.identity.cluster_id != 0;
 }
@@ -179,6 +183,12 @@ Bytes encode_identity_file(const IdentityFile& file) {
   return output;
 }
 
+Bytes encode_incarnation_file(const IncarnationFile& file) {
+  Bytes output = start_record(file, 0);
+  finish_record(whole_file_salt, output);
+  return output;
+}
+
 SnapshotFileBuilder::SnapshotFileBuilder(const SnapshotView& snapshot)
     : file_(start_record(SnapshotView{snapshot.position, snapshot.membership}, 0)),
       description_{.term_starts = snapshot.term_starts, .link = snapshot.link} {
@@ -212,6 +222,10 @@ SegmentContents decode_segment(SegmentNumber number, ByteView file) {
 
 std::optional<IdentityFile> decode_identity_file(ByteView file) {
   return decode_record<IdentityFile>(whole_file_salt, file);
+}
+
+std::optional<IncarnationFile> decode_incarnation_file(ByteView file) {
+  return decode_record<IncarnationFile>(whole_file_salt, file);
 }
 
 std::optional<SnapshotView> decode_snapshot(ByteView file) {

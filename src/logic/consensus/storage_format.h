@@ -9,6 +9,7 @@ using SegmentNumber = std::uint64_t;
 
 inline constexpr const char* snapshot_file_name = "snapshot";
 inline constexpr const char* identity_file_name = "node-identity";
+inline constexpr const char* incarnation_file_name = "incarnation";
 
 struct TermRecord {
   Term term = 0;
@@ -46,6 +47,21 @@ struct IdentityFile {
   static void visit_fields(auto& self, auto& visit) { visit(self.identity, self.segment_number); }
 };
 
+/// Exists once `recover` has concerned the directory or created its cluster.
+struct IncarnationFile {
+  /// The id that the recovery drew, and the term of its FoundingEntry. Both are 0 for a cluster that was bootstrapped.
+  ClusterId cluster_id = 0;
+  Term founding_term = 0;
+  /// Files with these ids belong to cluster_id, which has continued their log.
+  std::vector<ClusterId> replaced_ids;
+  /// Nonzero if the directory is fenced: its node may only join that cluster, and without this log.
+  ClusterId successor_id = 0;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.cluster_id, self.founding_term, self.replaced_ids, self.successor_id);
+  }
+};
+
 struct SegmentContents {
   /// The valid records up to the first invalid one. They point into the file's bytes.
   std::vector<LogRecord> records;
@@ -63,6 +79,7 @@ struct SegmentContents {
 [[nodiscard]] Bytes encode_log_record(SegmentNumber number, const LogRecord& record);
 [[nodiscard]] Bytes encode_snapshot(const SnapshotView& snapshot);
 [[nodiscard]] Bytes encode_identity_file(const IdentityFile& file);
+[[nodiscard]] Bytes encode_incarnation_file(const IncarnationFile& file);
 
 /// Encodes a snapshot whose state is appended in parts, without a copy.
 class SnapshotFileBuilder {
@@ -83,5 +100,6 @@ class SnapshotFileBuilder {
 [[nodiscard]] SegmentContents decode_segment(SegmentNumber number, ByteView file);
 [[nodiscard]] std::optional<SnapshotView> decode_snapshot(ByteView file);
 [[nodiscard]] std::optional<IdentityFile> decode_identity_file(ByteView file);
+[[nodiscard]] std::optional<IncarnationFile> decode_incarnation_file(ByteView file);
 
 }  // namespace twinrender

@@ -38,9 +38,10 @@ bool FeedServer::handle_request(TimePoint now, ConnectionId connection_id, const
     const FeedPong pong{*request.ping_time,
                         reading,
                         std::min(state_.get_tick(), confirmed_tick_),
-                        is_accepted && request.cluster_id != 0 ? request.cluster_id : cluster_id_,
+                        cluster_id_,
                         request.cluster_id == 0 ? cluster_aliases_ : std::vector<ClusterId>{},
-                        changed_members_};
+                        changed_members_,
+                        is_accepted && request.cluster_id != cluster_id_ ? request.cluster_id : 0};
     sender_.send_message(connection_id, encode_message(FeedResponse(pong)));
   }
   try_start_stream(now, connection_id, connection);

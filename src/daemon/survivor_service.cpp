@@ -1,0 +1,166 @@
+#include "daemon/survivor_service.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <asio/io_context.hpp>
+#include <asio/post.hpp>
+#include <future>
+
+#include "daemon/admin_client.h"
+#include "daemon/admin_server.h"
+#include "daemon/keys.h"
+#include "daemon/own_address.h"
+#include "daemon/status_json.h"
+#include "logic/consensus/survivor.h"
+#include "logic/state/format_migration.h"
+#include "runtime/file_disk.h"
+
+namespace twinrender {
+namespace {
+
+using nlohmann::json;
+
+constexpr const char* report_path = "/recovery/log";
+constexpr const char* fence_path = "/recovery/fence";
+constexpr const char* found_path = "/recovery/found";
+constexpr const char* finish_path = "/recovery/finish";
+/// A request includes several syncs.
+constexpr Duration request_timeout = 30s;
+
+Tick find_last_tick(const MemoryLog& log) {
+  for (LogIndex index = log.get_last_index(); index > log.get_base_index(); --index) {
+    if (const EntryView entry = log.get_entry(index); entry.kind == EntryKind::command) {
+      Bytes migrated_commands;
+      return decode_entry(entry.data, migrated_commands).value_or(TickEntry{}).tick;
+    }
+  }
+  return 0;
+}
+
+/// Only their owner can read the files that a recovery writes.
+const std::filesystem::path& check_owner(const std::filesystem::path& directory) {
+  struct stat status{};
+  if (::stat(directory.c_str(), &status) == 0 && status.st_uid != ::geteuid()) {
+    throw InputError(
+        fmt::format("{} belongs to uid={}; run `recover` as that user", directory.string(), status.st_uid));
+  }
+  return directory;
+}
+
+class LocalSurvivor final : public SurvivorHandle {
+ public:
+  LocalSurvivor(const ClusterConfig& cluster, const LogicConfig& node)
+      : cluster_name_(cluster.name),
+        directory_(check_owner(node.data_directory)),
+        disk_(directory_,
+              [this](DiskCompletion completion) {
+                asio::post(io_context_, [this, completion = std::move(completion)] { completion_ = completion; });
+              }),
+        survivor_(node.id, disk_, [this] {
+          io_context_.run_one();
+          return completion_;
+        }) {}
+
+  SurvivorReport read_report() override {
+    return {cluster_name_, survivor_.describe_log(), find_last_tick(survivor_.get_log())};
+  }
+  [[nodiscard]] std::string describe_location() const override { return directory_; }
+  void fence_log(ClusterId successor_id) override { survivor_.fence_log(successor_id); }
+  void found_incarnation(Term founding_term, const Membership& members) override {
+    survivor_.found_incarnation(founding_term, members);
+  }
+
+ private:
+  std::string cluster_name_;
+  std::filesystem::path directory_;
+  asio::io_context io_context_;
+  asio::executor_work_guard<asio::io_context::executor_type> work_guard_{io_context_.get_executor()};
+  DiskCompletion completion_;
+  FileDisk disk_;
+  Survivor survivor_;
+};
+
+class RemoteSurvivor final : public SurvivorHandle {
+ public:
+  RemoteSurvivor(const ClusterConfig& cluster, const LogicConfig& node)
+      : cluster_(cluster),
+        node_(node),
+        client_(node.admin_address, load_admin_secret(cluster.keys_directory), request_timeout) {}
+
+  SurvivorReport read_report() override {
+    const std::optional<SurvivorReport> report = decode_message<SurvivorReport>(client_.fetch_backup(report_path));
+    if (!report || report->log.node_id != node_.id || report->cluster_name != cluster_.name) {
+      throw InputError(fmt::format("admin_address={} does not serve node {} with cluster_name={:?}",
+                                   node_.admin_address, node_.id, cluster_.name));
+    }
+    return *report;
+  }
+  [[nodiscard]] std::string describe_location() const override { return node_.admin_address; }
+  void fence_log(ClusterId successor_id) override { client_.send_command(fence_path, {{"cluster_id", successor_id}}); }
+  void found_incarnation(Term founding_term, const Membership& members) override {
+    client_.send_command(found_path, {{"term", founding_term}, {"members", members}});
+  }
+  void finish_recovery() override { client_.send_command(finish_path, json::object()); }
+
+ private:
+  const ClusterConfig& cluster_;
+  const LogicConfig& node_;
+  AdminClient client_;
+};
+
+}  // namespace
+
+std::unique_ptr<SurvivorHandle> open_survivor(const ClusterConfig& cluster, const LogicConfig& node) {
+  try {
+    auto survivor = std::make_unique<RemoteSurvivor>(cluster, node);
+    std::ignore = survivor->read_report();
+    return survivor;
+  } catch (const NodeUnavailableError& error) {
+    if (std::filesystem::is_directory(node.data_directory)) {
+      return std::make_unique<LocalSurvivor>(cluster, node);
+    }
+    throw InputError(fmt::format(
+        "node {0} is missing: {1}, and this machine has no {2}. Run `twinrender recover --serve {0}` on its machine, "
+        "also if its disk is empty. If it will not return, delete its [[logic]] table from every configuration",
+        node.id, error.what(), node.data_directory.string()));
+  } catch (const AdminError& error) {
+    throw InputError(fmt::format("stop node {} first, which seems to run: {}", node.id, error.what()));
+  }
+}
+
+ClusterId serve_survivor(const ClusterConfig& cluster, const LogicConfig& node) {
+  LocalSurvivor survivor(cluster, node);
+  std::mutex mutex;
+  ClusterId successor_id = 0;
+  std::promise<ClusterId> result;
+  const auto serialize = [&mutex](auto function) {
+    return [&mutex, function](const auto&... arguments) {
+      const std::lock_guard lock(mutex);
+      return function(arguments...);
+    };
+  };
+  const auto refuse = [](const auto&...) -> std::string {
+    throw InputError("this is `twinrender recover --serve`, and the node is stopped");
+  };
+  const AdminRoutes routes{
+      .is_ready = [] { return false; },
+      .format_metrics = refuse,
+      .get_status = refuse,
+      .commands = {{fence_path, serialize([&](const json& body) {
+                      successor_id = body.at("cluster_id");
+                      survivor.fence_log(successor_id);
+                    })},
+                   {found_path, serialize([&](const json& body) {
+                      survivor.found_incarnation(body.at("term"), body.at("members"));
+                    })},
+                   {finish_path, serialize([&](const json&) { result.set_value(successor_id); })}},
+      .downloads = {{report_path, serialize([&] { return encode_message(survivor.read_report()); })}},
+      .start_restore = refuse};
+  const AdminServer server(resolve_own_address(node.admin_address), load_admin_secret(cluster.keys_directory), routes);
+  fmt::print("node {} waits at {} for `twinrender recover`\n", node.id, node.admin_address);
+  std::fflush(stdout);
+  return result.get_future().get();
+}
+
+}  // namespace twinrender

@@ -1,0 +1,52 @@
+// Decides from which survivor's log `twinrender recover` continues, and what that may lose.
+#pragma once
+
+#include "logic/consensus/log_store.h"
+
+namespace twinrender {
+
+/// The log of one stopped node.
+struct SurvivorLog {
+  NodeId node_id = 0;
+  ClusterId cluster_id = 0;
+  ClusterId successor_id = 0;  ///< Nonzero if an earlier recovery has fenced the log.
+  Term term = 0;
+  LogPosition last_position;
+  LogIndex commit_index = 0;
+  std::vector<TermStart> term_starts;
+  /// Of the snapshot's last entry, and of each later one.
+  std::vector<EntryHash> hashes;
+  NodeId leader_id = 0;  ///< Of the last term, or 0 if it is unknown.
+  Membership committed_members;
+  Membership latest_members;
+  /// Why the log may lack entries that the node has acknowledged, such as "is a copy". Empty if no reason is known.
+  std::string defect;
+
+  /// Returns 0 for an index outside hashes.
+  [[nodiscard]] EntryHash find_hash(LogIndex index) const;
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.node_id, self.cluster_id, self.successor_id, self.term, self.last_position, self.commit_index,
+          self.term_starts, self.hashes, self.leader_id, self.committed_members, self.latest_members, self.defect);
+  }
+};
+
+struct LogSelection {
+  NodeId holder_id = 0;
+  /// Exceeds the term of every survivor.
+  Term founding_term = 0;
+  /// Empty if the holder's log has every committed entry, provided that at most tolerated_rollback_count survivors have
+  /// been rolled back without a trace.
+  std::vector<std::string> loss_reasons;
+  std::size_t tolerated_rollback_count = 0;
+  /// The voters of the holder's log that are no survivors.
+  std::vector<NodeId> unfenced_voter_ids;
+};
+
+[[nodiscard]] SurvivorLog describe_survivor_log(NodeId node_id, const LogStore& store);
+
+/// Selects the log of requested_holder_id, or the best one if that is 0. Logs that diverge within their last term are
+/// ranked by which branch may have committed, and not by length.
+/// Throws InputError if there is no such log, or if no log is requested and they belong to different histories.
+[[nodiscard]] LogSelection select_log(std::span<const SurvivorLog> survivors, NodeId requested_holder_id = 0);
+
+}  // namespace twinrender

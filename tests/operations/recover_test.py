@@ -1,0 +1,191 @@
+"""The command recover, while the edges and their players keep running."""
+
+import json
+import shutil
+import unittest
+
+from cluster_fixture import TIMEOUT_S, wait_until
+from process_fixture import ProcessFixture
+
+VOTER_IDS = (1, 2, 3, 4, 5, 6)
+
+
+class RecoverTest(ProcessFixture):
+    def read_data_files(self) -> dict[str, bytes]:
+        return {str(path): path.read_bytes() for path in self.cluster_directory.glob("data/*/[!.]*")}
+
+    def count_joins(self) -> int:
+        """The load generator joins again after session_rolled_back."""
+        events = [json.loads(line) for name in self.site_ids
+                  for line in self.get_log_path(name).read_text().split("\n")[:-1]]
+        return sum(event.get("kind") == "join" and event["outcome"] == "completed" for event in events)
+
+    def lose_power(self, *survivor_ids: int) -> tuple[str, int]:
+        """The last commits lack nodes 1 and 2. Returns the players, and a number of inputs that had been applied."""
+        self.start_cluster(VOTER_IDS)
+        players = self.start_players()
+        self.wait_for_service(players)
+        self.kill_processes(1, 2)
+        self.wait_for_service(players)
+        input_count = self.get_leader_status()["statistics"]["applied_input_count"]
+        self.kill_processes(3, 4, 5, 6)
+        shutil.copy(self.config_path, self.cluster_directory / "old.toml")
+        self.write_config(survivor_ids)
+        return players, input_count
+
+    def test_four_of_six_voters_continue_without_a_loss(self) -> None:
+        players, input_count = self.lose_power(1, 2, 3, 4)
+        files = self.read_data_files()
+        plan = self.run_command("recover", expected_statuses=(2,))
+        self.assertRegex(plan, r"(?s)log of node [34], with voters \[1, 2, 3, 4].*No acknowledged input is lost, "
+                               r"unless at least 2 .*absent voters \[5, 6].*nothing was changed")
+        self.assertEqual(self.read_data_files(), files)
+
+        self.recover_cluster("--confirm")
+        self.start_ready_nodes(1, 2, 3, 4)
+        self.assertGreaterEqual(self.get_statistic(1, "applied_input_count"), input_count)
+        self.wait_for_service(players)
+        self.assertEqual((self.list_member_ids(1), self.get_statistic(1, "session_count")), ([1, 2, 3, 4], 2))
+        self.assertEqual(self.count_joins(), 2)
+        [archive_path] = self.get_data_directory(1).glob("replaced-by-*")
+        for path in archive_path.glob("log-*"):
+            self.assertEqual(path.read_bytes(), files.pop(str(self.get_data_directory(1) / path.name)))
+        self.assertFalse([name for name in files if "data/1/log-" in name])
+
+        # A returning machine joins only with an empty directory.
+        self.write_config(range(1, 6))
+        self.assertEqual(self.start_node(5).wait(TIMEOUT_S), 2)
+        self.assertIn("but the configuration has cluster_id", self.get_log_path(5).read_text())
+        shutil.rmtree(self.get_data_directory(5))
+        self.start_node(5)
+        self.run_on_leader("member", "add", 5)
+        self.kill_processes(1, 2, 3, 4, 5)
+        self.start_ready_nodes(1, 2, 3, 4, 5)
+        self.wait_for_service(players)
+
+    def test_a_possible_loss_needs_its_own_confirmation(self) -> None:
+        players, _ = self.lose_power(1, 2)
+        files = self.read_data_files()
+        self.assertRegex(self.run_command("recover", "--confirm", expected_statuses=(2,)),
+                         r"(?s)MAY BE LOST, those after index=\d+ in term=\d+ \(tick \d+\).*voters \[3, 4, 5, 6]")
+        self.assertEqual(self.read_data_files(), files)
+        self.recover_cluster("--accept-data-loss")
+        self.start_ready_nodes(1, 2)
+        self.wait_for_service(players)
+        wait_until(lambda: self.count_joins() > 2)
+
+        # The absent voters are a quorum of the former cluster, to which no edge returns.
+        cluster_id = self.get_node_status(1)["consensus"]["cluster_id"]
+        for node_id in (3, 4, 5, 6):
+            self.start_process(node_id, "logic", "--id", node_id, "--config", self.cluster_directory / "old.toml")
+            wait_until(lambda: "foreign_peers" in self.get_log_path(node_id).read_text())
+        self.wait_for_service(players)
+        self.assertEqual([self.get_node_status(name)["cluster_id"] for name in self.site_ids], [cluster_id] * 2)
+
+    def test_survivors_on_other_machines_serve_their_logs_and_are_fenced(self) -> None:
+        players, input_count = self.lose_power(1, 2, 3, 4)
+        config = self.config_path.read_text()
+        remote_path = self.cluster_directory / "remote.toml"
+        remote_path.write_text(config)
+        self.config_path.write_text(config.replace('"data/', '"elsewhere/'))
+        self.assertIn("recover --serve 1", self.run_command("recover", expected_statuses=(2,)))
+        for node_id in (1, 2, 3, 4):
+            self.start_process(node_id, "recover", "--serve", node_id, "--config", remote_path)
+            wait_until(lambda: "waits at" in self.get_log_path(node_id).read_text())
+        self.recover_cluster("--confirm")
+        self.assertFalse((self.cluster_directory / "elsewhere").exists())
+        for node_id in (1, 2, 3, 4):
+            self.assertEqual(self.processes[node_id].wait(TIMEOUT_S), 0)
+            self.assertIn(self.cluster_id_line, self.get_log_path(node_id).read_text())
+            self.assertEqual(self.start_process(node_id, "logic", "--id", node_id, "--config", remote_path).wait(), 2)
+            self.assertIn("needs cluster_id", self.get_log_path(node_id).read_text())
+        self.write_config([1, 2, 3, 4])
+        self.start_ready_nodes(1, 2, 3, 4)
+        self.assertGreaterEqual(self.get_statistic(1, "applied_input_count"), input_count)
+        self.wait_for_service(players)
+
+    def test_running_nodes_and_unknown_ids_are_refused(self) -> None:
+        self.start_cluster([1])
+        self.assertIn("stop node 1 first", self.run_command("recover", "--confirm", expected_statuses=(2,)))
+        self.assertIn("another process", self.run_command("recover", "--serve", 1, expected_statuses=(1,)))
+        self.kill_processes(1)
+        for option in ("--from", "--serve"):
+            self.assertIn("id=7", self.run_command("recover", option, 7, expected_statuses=(2,)))
+        self.start_ready_nodes(1)
+
+    def test_a_cold_copy_replaces_later_directories_only_on_request(self) -> None:
+        self.start_cluster([1, 2, 3, 4])
+        self.take_cold_copy(1, 2, 3, 4)
+        players = self.start_players()
+        self.wait_for_service(players)
+        self.kill_processes(players, 1, 2, 3, 4)
+        self.restore_cold_copy(1, 2, 3)
+        plan = self.run_command("recover", "--confirm", expected_statuses=(2,))
+        self.assertRegex(plan, "(?s)node 1 at .*is a copy.*from the log of node 4")
+        self.assertIn("nodes [4] hold commits", self.recover_cluster("--from", 1, "--accept-data-loss"))
+        self.start_ready_nodes(1, 2, 3, 4)
+        self.assertEqual(self.get_statistic(4, "session_count"), 0)
+        self.wait_for_service(self.start_players())
+
+    def test_a_learner_that_the_configuration_omits_does_not_undo_a_cold_copy(self) -> None:
+        self.start_cluster([1])
+        self.take_cold_copy(1)
+        players = self.start_players()
+        self.write_config([1, 9])
+        self.config_path.write_text(self.config_path.read_text().replace("id = 9\n", "id = 9\nvoter = false\n"))
+        old_config_path = shutil.copy(self.config_path, self.cluster_directory / "old.toml")
+        self.start_node(9)
+        self.run_on_leader("member", "add", 9)
+        wait_until(lambda: self.get_statistic(9, "session_count") == 2)
+        self.kill_processes(players, *self.site_ids, 1)
+        self.restore_cold_copy(1)
+        self.write_config([1])
+        self.recover_cluster("--accept-data-loss")
+        self.kill_processes(9)
+        learner = self.start_process(9, "logic", "--id", 9, "--config", old_config_path)
+        self.start_ready_nodes(1)
+        self.assertEqual(learner.wait(TIMEOUT_S), 2)
+        self.assertEqual((self.list_member_ids(1), self.get_statistic(1, "session_count")), ([1], 0))
+
+    def test_an_old_disk_beside_a_moved_directory_needs_no_operator(self) -> None:
+        self.start_cluster()
+        self.take_cold_copy(1, 2, 3)
+        self.wait_for_service(self.start_players())
+        self.kill_processes(1, 2, 3)
+        shutil.rmtree(self.cluster_directory / "copy" / "3")
+        shutil.copytree(self.get_data_directory(3), self.cluster_directory / "copy" / "3")
+        self.restore_cold_copy(2, 3)
+        self.start_ready_nodes(1, 2, 3)
+        self.assertEqual(self.get_statistic(2, "session_count"), 2)
+
+    def test_a_quorum_of_empty_voters_awaits_the_command(self) -> None:
+        self.start_cluster([1, 2, 3, 4])
+        players = self.start_players()
+        self.wait_for_service(players)
+        self.kill_processes(1, 2, 3, 4)
+        for node_id in (1, 2, 3):
+            shutil.rmtree(self.get_data_directory(node_id))
+        for node_id in (1, 2, 3, 4):
+            self.start_node(node_id)
+        wait_until(lambda: "a quorum of the voters has empty" in self.wait_for_condition(4, "awaiting_voters"))
+        self.kill_processes(1, 2, 3, 4)
+        self.assertIn("MAY BE LOST", self.recover_cluster("--accept-data-loss"))
+        self.start_ready_nodes(1, 2, 3, 4)
+        self.wait_for_service(players)
+        self.assertEqual(self.get_statistic(1, "session_count"), 2)
+
+    def test_an_edge_joins_only_the_configured_cluster(self) -> None:
+        self.start_cluster([1])
+        self.kill_processes("a")
+        self.config_path.write_text('cluster_id = "0123456789abcdef"\n' + self.config_path.read_text())
+        self.start_node("a")
+        self.assertIn("cluster_id=0123456789abcdef", self.wait_for_condition("a", "foreign_feed_nodes"))
+        self.assertFalse(self.is_ready("a"))
+        for text in ("123", "0" * 16, "0x23456789abcdef"):
+            self.cluster_id_line = f'cluster_id = "{text}"\n'
+            self.write_config([1])
+            self.assertIn("16 hexadecimal digits", self.run_command("config", "validate", expected_statuses=(2,)))
+
+
+if __name__ == "__main__":
+    unittest.main()
