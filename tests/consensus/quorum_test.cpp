@@ -185,6 +185,8 @@ TEST(GateRule, keeps_two_old_disks_from_confirming_each_other) {
 TEST(GateRule, keeps_a_leader_from_counting_forgotten_acknowledgements) {
   expect_rule_to_prevent_loss(SafetyRule::gate_term, 6, [](RankedCluster& cluster) {
     const std::array old_files{cluster.get_voter(1).disk.get_files(), cluster.get_voter(2).disk.get_files()};
+    // The leader has then heard a quorum since its last check.
+    cluster.run_for(50ms);
     cluster.run_with_ranks({0, 1, 2}, 25ms);
     cluster.pause_node(cluster.ids[0], 170ms);
     cluster.restart_with_files(cluster.ids[1], old_files[0]);

@@ -24,7 +24,11 @@ class FaultInjector {
                    .disabled_rule = disabled_rule}),
         cluster_(settings_),
         rollback_count_max_((voter_count - 1) / 2),
-        extra_id_(voter_count + learner_count_min + 2) {}
+        extra_id_(voter_count + learner_count_min + 2) {
+    for (NodeId id = 1; id <= voter_count; ++id) {
+      new_voter_ids_.insert(id);
+    }
+  }
 
   /// Lets half of an even number of voters roll back, which is a minority once one more is promoted, and partitions the
   /// cluster during promotions.
@@ -45,6 +49,7 @@ class FaultInjector {
       inject_fault(pick_node());
       cluster_.run_for(draw_duration(draw_number(3) == 0 ? 20ms : 500ms));
       std::erase_if(rolled_back_ids_, [&](NodeId id) { return cluster_.is_caught_up(id); });
+      std::erase_if(new_voter_ids_, [&](NodeId id) { return cluster_.is_caught_up(id); });
     }
     end_faults();
     // The first wait also commits a pending removal of the extra node.
@@ -144,9 +149,16 @@ class FaultInjector {
   void roll_back_beside_lagging_minority() {
     end_faults();
     const NodeId id = 1 + draw_number(settings_.voter_count);
-    old_files_[id] = cluster_.get_node(id).disk.get_files();
+    // From five voters on, a quorum needs two old disks beside the lagging voters.
+    const NodeId second_id = (id + settings_.voter_count / 2 - 1) % settings_.voter_count + 1;
+    const std::set<NodeId> ids{id, settings_.voter_count >= 5 ? second_id : id};
+    for (const NodeId old_id : ids) {
+      old_files_[old_id] = cluster_.get_node(old_id).disk.get_files();
+    }
     commit_and_isolate_holders(id, draw_duration(600ms));
-    roll_back_disk(id);
+    for (const NodeId old_id : ids) {
+      roll_back_disk(old_id);
+    }
   }
 
   /// The node runs on another machine in between, or its machine returns to a memory snapshot.
@@ -206,7 +218,11 @@ class FaultInjector {
   }
 
   bool claim_rollback(NodeId id) {
-    if (rolled_back_ids_.size() < rollback_count_max_) {
+    // A quorum of empty voters needs `recover`, also if some of them have never had a log.
+    std::set<NodeId> empty_ids = new_voter_ids_;
+    empty_ids.merge(std::set(rolled_back_ids_));
+    empty_ids.insert(id);
+    if (rolled_back_ids_.size() < rollback_count_max_ && empty_ids.size() < get_quorum_size(settings_.voter_count)) {
       rolled_back_ids_.insert(id);
     }
     return rolled_back_ids_.contains(id);
@@ -255,6 +271,7 @@ class FaultInjector {
   bool has_promotion_faults_ = false;
   Duration ingress_delay_{};
   std::set<NodeId> rolled_back_ids_;
+  std::set<NodeId> new_voter_ids_;  ///< They have not caught up since the bootstrap.
   std::map<NodeId, SimulatedDisk::Files> old_files_;
 };
 

@@ -16,6 +16,12 @@ constexpr std::string_view snapshot_hex =
 constexpr std::string_view version_3_snapshot_hex =
     "5457524ca721539233000000030200000000000000280000000000000001000000000000000105000000000000000361"
     "3a3101828080808080808080006f6b";
+constexpr std::string_view chained_segment_hex =
+    "5457524c94c69e8138000000010102000000000000002800000000000000280000000000000003000000000000000114"
+    "09000000050000000000000000000000000000005457524cb8bc99ef2e00000003010300000000000000290000000000"
+    "00002800000000000000030000000000000000026869f6bc88b7cd0e565f";
+constexpr EntryHash barrier_hash = 0x5F560ECDB788BCF6U;
+constexpr EntryHash command_hash = 0x78F31A86D479BF2AU;
 constexpr std::string_view version_4_hex = "5457524c942b6fd50100000004";
 
 Bytes parse_hex(std::string_view text) {
@@ -63,6 +69,25 @@ TEST_F(Storage, loads_the_pinned_format) {
     EXPECT_TRUE(std::ranges::equal(store.get_log().get_entry(41).data, entry_data));
     EXPECT_EQ(store.get_log().get_latest_members(), (Membership{{5, "a:1", true}}));
     EXPECT_TRUE(store.get_damaged_files().empty());
+  }
+}
+
+TEST_F(Storage, starts_the_pinned_hash_chain_at_the_first_barrier_after_an_upgrade) {
+  const LogStore store =
+      load_files({{"log-000000000007", parse_hex(chained_segment_hex)}, {"snapshot", parse_hex(snapshot_hex)}});
+  EXPECT_EQ(store.get_log().find_hash(40), 0);
+  EXPECT_EQ(store.get_log().find_hash(41), barrier_hash);
+  EXPECT_EQ(store.get_log().find_hash(42), command_hash);
+  EXPECT_EQ(store.get_log().get_link(42).leader_id, 5);
+}
+
+TEST_F(Storage, continues_the_chain_of_its_snapshot_and_attaches_no_entry_of_another_branch) {
+  for (const EntryHash hash : {barrier_hash, barrier_hash + 1}) {
+    const Bytes snapshot =
+        encode_snapshot({.position = {3, 41}, .membership = {1, {{5, "a:1", true}}}, .link = {hash, 5}});
+    const LogStore store = load_files({{"log-000000000007", parse_hex(chained_segment_hex)}, {"snapshot", snapshot}});
+    EXPECT_EQ(store.get_log().get_last_hash(), hash == barrier_hash ? command_hash : hash);
+    EXPECT_EQ(store.get_log().get_link(store.get_log().get_last_index()).leader_id, 5);
   }
 }
 

@@ -64,8 +64,8 @@ TEST(ExpensiveRules, feed_resumes_within_5_s_of_a_restart_at_75_percent_load) {
   EXPECT_LE(measure_restart_gap(2 * ticks_per_second, 75), 5s);
 }
 
-TEST(ExpensiveRules, known_issue_feed_resumes_within_5_s_of_a_restart_at_95_percent_load) {
-  const Duration gap = measure_restart_gap(5 * ticks_per_second, 95);
+TEST(ExpensiveRules, known_issue_feed_resumes_within_5_s_of_a_restart_at_99_percent_load) {
+  const Duration gap = measure_restart_gap(5 * ticks_per_second, 99);
   RecordProperty("gap_ms", std::to_string(gap / 1ms));
   ASSERT_LT(gap, restart_interval);
   EXPECT_KNOWN_FAILURE(EXPECT_LE(gap, 5s));

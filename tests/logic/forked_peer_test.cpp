@@ -39,16 +39,17 @@ TEST(ForkedPeer, makes_no_healthy_node_lag) {
   }
 }
 
-TEST(InactiveVoter, without_a_lease_holder_waits_until_any_edge_could_have_reached_it) {
+TEST(InactiveVoter, of_three_is_admitted_by_the_last_voter_and_by_no_edge) {
   FeedCluster cluster;
   cluster.kill_node(2);
   cluster.run_for(1s);
   FeedCluster::Node& node = *cluster.nodes[0];
-  node.uplink.is_blocked = node.is_paused = true;
+  node.is_paused = true;
   cluster.run_for(3s);
   node.is_paused = false;
-  cluster.run_for(3s);
+  cluster.run_for(10s);
   EXPECT_FALSE(node.logic->get_consensus().get_status().is_caught_up);
+  cluster.start_node(2);
   cluster.run_for(1s);
   EXPECT_TRUE(node.logic->get_consensus().get_status().is_caught_up);
 }

@@ -64,8 +64,13 @@ void MemoryLog::advance_commit_index(LogIndex index) {
   commit_index_ = std::max(commit_index_, index);
 }
 
+void MemoryLog::erase_entries(const EntryIterator& first, const EntryIterator& last) {
+  std::for_each(first, last, [this](const Entry& entry) { data_size_ -= entry.data.size(); });
+  entries_.erase(first, last);
+}
+
 void MemoryLog::rewind_to(LogIndex index) {
-  entries_.resize(index - get_base_index());
+  erase_entries(entries_.begin() + (index - get_base_index()), entries_.end());
   term_starts_.resize(get_term_starts(index).size());
   while (memberships_.back().index > index) {
     memberships_.pop_back();
@@ -84,6 +89,7 @@ void MemoryLog::put_entry(LogIndex index, const EntryView& entry) {
   }
   entries_.push_back({entry.term, entry.kind, Bytes(entry.data.begin(), entry.data.end()),
                       extend_chain(get_last_position(), get_link(index - 1), entry)});
+  data_size_ += entry.data.size();
   if (entry.kind == EntryKind::membership) {
     // A leader appends a membership only after the previous one has committed.
     advance_commit_index(memberships_.back().index);
@@ -99,7 +105,7 @@ void MemoryLog::compact_to(const SnapshotView& snapshot, std::size_t trailing_co
     const std::size_t removed_count = index - get_base_index() - std::min(trailing_count, index - get_base_index());
     base_link_ = get_link(get_base_index() + removed_count);
     base_position_ = get_position(get_base_index() + removed_count);
-    entries_.erase(entries_.begin(), entries_.begin() + removed_count);
+    erase_entries(entries_.begin(), entries_.begin() + removed_count);
     std::erase_if(memberships_, [&](const IndexedMembership& membership) { return membership.index <= index; });
     const std::ptrdiff_t excess_count = std::ssize(get_term_starts(index)) - compacted_term_count_max;
     term_starts_.erase(term_starts_.begin(), term_starts_.begin() + std::max<std::ptrdiff_t>(excess_count, 0));
@@ -108,7 +114,7 @@ void MemoryLog::compact_to(const SnapshotView& snapshot, std::size_t trailing_co
                     commit_index_);
     base_position_ = snapshot.position;
     base_link_ = snapshot.link;
-    entries_.clear();
+    erase_entries(entries_.begin(), entries_.end());
     memberships_.clear();
     term_starts_ = snapshot.term_starts;
     if (term_starts_.empty()) {

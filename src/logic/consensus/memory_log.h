@@ -25,6 +25,8 @@ class MemoryLog {
   [[nodiscard]] bool has_entry(LogPosition position, EntryHash hash) const;
   /// The view is valid until the entry is removed.
   [[nodiscard]] EntryView get_entry(LogIndex index) const;
+  /// Returns the mean size of the entries' data.
+  [[nodiscard]] std::size_t get_mean_entry_size() const { return entries_.empty() ? 0 : data_size_ / entries_.size(); }
   /// Returns entries after previous_index up to last_index. It stops once their data reaches batch_size_limit, and
   /// before a membership entry that would not come first: libraft records one under its batch's first index.
   [[nodiscard]] EntryBatch get_batch(LogIndex previous_index, LogIndex last_index) const;
@@ -60,10 +62,15 @@ class MemoryLog {
     ChainLink link;
   };
 
+  using EntryIterator = std::deque<Entry>::const_iterator;
+
+  void erase_entries(const EntryIterator& first, const EntryIterator& last);
+
   LogPosition snapshot_position_;
   LogPosition base_position_;
   ChainLink base_link_;
   std::deque<Entry> entries_;
+  std::size_t data_size_ = 0;  ///< Of entries_.
   /// The snapshot's membership, followed by that of each later membership entry.
   std::deque<IndexedMembership> memberships_{IndexedMembership{}};
   std::vector<TermStart> term_starts_;

@@ -26,6 +26,11 @@ constexpr unsigned quorum_timeout_ms = std::chrono::duration_cast<milliseconds>(
 /// Below one tick, so that every new entry also goes to the peers that the library is still probing.
 constexpr unsigned probe_interval_ms = 10;
 constexpr unsigned copy_timeout_ms = 200;
+/// A peer has at most one window of entries in flight, so it stores one window per sync. With the library's 32 entries,
+/// a voter on a slow disk would never catch up, although the quorum may need it.
+constexpr std::size_t window_size = std::size_t{256} << 10U;
+constexpr std::size_t window_entry_count_min = 32;
+constexpr std::size_t window_entry_count_max = 512;
 /// Vote messages of this version distinguish pre-votes.
 constexpr unsigned char message_version = 2;
 
@@ -265,6 +270,8 @@ LogIndex RaftCore::get_match_index(NodeId peer_id) const {
 
 void RaftCore::step(TimePoint now, raft_event event, LogIndex first_index, std::span<const EntryView> data) {
   event.time = std::chrono::floor<milliseconds>(now - start_time_).count();
+  raft_set_max_inflight_entries(raft_.get(), std::clamp(window_size / (store_.get_log().get_mean_entry_size() + 1),
+                                                        window_entry_count_min, window_entry_count_max));
   raft_update update{};
   check_result(raft_step(raft_.get(), &event, &update), "raft_step");
   store_.advance_term(raft_current_term(raft_.get()));

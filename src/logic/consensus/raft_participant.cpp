@@ -40,7 +40,8 @@ void add_request_to_removed_voter(const ConsensusContext& context, std::vector<R
 RaftParticipant::RaftParticipant(TimePoint now, ConsensusContext& context, bool can_vote)
     : context_(context),
       can_vote_(can_vote),
-      nonce_(context.random()),
+      vote_nonce_(context.random()),
+      pre_vote_nonce_(vote_nonce_),
       core_(now, context.settings.node_id, context.settings.random_seed, context.store),
       term_(context.store.get_term()),
       confirmed_index_(context.log.get_last_index()) {
@@ -188,6 +189,10 @@ void RaftParticipant::handle_vote_request(TimePoint now, NodeId sender_id, Term 
   if (!request.is_transfer && (leader_ || election_timer_.is_leader_alive(now))) {
     return;
   }
+  if (request.is_pre_vote && voted_hash_ && !context_.store.is_term_durable()) {
+    // The reply would leave together with this node's vote, and depose the winner.
+    return;
+  }
   if (!is_voter() && request.last_position > context_.log.get_last_position()) {
     // The candidate's log holds this node's promotion, and no leader may be left to send it.
     copy_source_ = {sender_id, request.last_position};
@@ -201,7 +206,8 @@ void RaftParticipant::handle_vote_request(TimePoint now, NodeId sender_id, Term 
       std::pair(request.last_position, context_.settings.node_id) >
           std::pair(context_.log.get_last_position(), sender_id)) {
     // Of two simultaneous pre-votes, the one with the shorter log or else the higher id discards its replies.
-    nonce_ = context_.random();
+    pre_vote_nonce_ = context_.random();
+    pre_votes_.clear_replies();
   }
   if (!request.is_pre_vote && term == term_ && voted_hash_ && voted_hash_ != request.last_hash &&
       context_.is_enabled(SafetyRule::reply_hash)) {
@@ -221,7 +227,8 @@ void RaftParticipant::handle_vote_request(TimePoint now, NodeId sender_id, Term 
 }
 
 void RaftParticipant::handle_vote_reply(TimePoint now, NodeId sender_id, Term term, const VoteReply& reply) {
-  if (reply.nonce != nonce_ || core_.get_role() != RaftCore::Role::candidate) {
+  if (reply.nonce != (reply.is_pre_vote ? pre_vote_nonce_ : vote_nonce_) ||
+      core_.get_role() != RaftCore::Role::candidate) {
     return;
   }
   // After the commit of a removal, the removed voter need not reply.
@@ -353,7 +360,7 @@ void RaftParticipant::send_output(TimePoint now, RaftCore::Output& output) {
                           send(reply);
                         },
                         [&](VoteRequest& request) {
-                          request.nonce = nonce_;
+                          request.nonce = request.is_pre_vote ? pre_vote_nonce_ : vote_nonce_;
                           request.last_hash = context_.log.get_last_hash();
                           context_.channel.send_message(
                               output.peer_id, output.term, request,

@@ -58,7 +58,8 @@ class RaftParticipant {
 
   ConsensusContext& context_;
   bool can_vote_;
-  Nonce nonce_;
+  Nonce vote_nonce_;
+  Nonce pre_vote_nonce_;
   VoteRequest answered_request_;
   /// The last hash of the log that got this node's vote in term_.
   std::optional<EntryHash> voted_hash_;
