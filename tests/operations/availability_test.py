@@ -38,7 +38,8 @@ class AvailabilityTest(ProcessFixture):
         step_path.touch()
         self.wait_for_service(players)
         # The lost time is above the tolerance of 250 ms, and shortens the timeouts of the admin server by as much.
-        environments = [{"TEST_CLOCK_STEP_PATH": str(step_path)}, {}, {"TEST_LOST_TIME_MS": "350"}]
+        environments: list[dict[str, str]] = [
+            {"TEST_CLOCK_STEP_PATH": str(step_path)}, {}, {"TEST_LOST_TIME_MS": "350"}]
         for environment in environments:
             self.kill_processes(1)
             self.start_node(1, **environment)
