@@ -136,9 +136,9 @@ void HandshakeServer::send_reply(RecentRequest& request, RoutingId routing_id, c
   Bytes encoded = encode_message(reply);
   if (encoded.size() > request_size) {
     HandshakeReply shortened = reply;
-    std::vector<RestoreRecord>& restores = shortened.status.history_id.earlier_restores;
-    while (encoded.size() > request_size && !restores.empty()) {
-      restores.pop_back();
+    HistoryId& history_id = shortened.status.history_id;
+    while (encoded.size() > request_size && !history_id.earlier_restores.empty()) {
+      history_id.omit_oldest_restore();
       encoded = encode_message(shortened);
     }
   }

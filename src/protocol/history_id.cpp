@@ -4,7 +4,7 @@ namespace twinrender {
 namespace {
 
 /// About as many as fit into the reply to a probe.
-constexpr std::size_t restore_count_max = 6;
+constexpr std::size_t earlier_restore_count_max = 6;
 
 /// Returns them newest first.
 std::vector<RestoreRecord> list_restores(const HistoryId& history) {
@@ -33,9 +33,18 @@ bool HistoryId::is_in_backup(std::uint64_t origin_id, Tick tick) const {
 }
 
 void HistoryId::add_restore(const RestoreRecord& restore, const HistoryId& backup_history) {
-  std::vector<RestoreRecord> restores = list_restores(backup_history);
-  restores.resize(std::min(restores.size(), restore_count_max - 1));
-  *this = {cluster_id, restore.restore_tick, restore.backup_cluster_id, restore.backup_tick, std::move(restores)};
+  *this = {cluster_id, restore.restore_tick, restore.backup_cluster_id, restore.backup_tick,
+           list_restores(backup_history)};
+  while (earlier_restores.size() > earlier_restore_count_max) {
+    omit_oldest_restore();
+  }
+}
+
+void HistoryId::omit_oldest_restore() {
+  earlier_restores.pop_back();
+  if (!earlier_restores.empty()) {
+    earlier_restores.back() = {earlier_restores.back().restore_tick};
+  }
 }
 
 }  // namespace twinrender

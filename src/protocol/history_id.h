@@ -18,21 +18,24 @@ struct RestoreRecord {
   static constexpr std::size_t fixed_field_count = 3;
 };
 
-/// Identifies the history of a world. It changes when a cluster is created, when a backup is restored, and when a
-/// running edge reveals a cold copy. Otherwise only the clock epoch of the next start distinguishes a cold copy.
+/// Identifies the history of a world. It changes when a cluster is created, when a backup is restored, by `recover`,
+/// and when a running edge reveals a cold copy that started without that command.
 struct HistoryId {
   std::uint64_t cluster_id = 0;
   /// The RestoreRecord of the last restore, or zeros.
   Tick restore_tick = 0;
   std::uint64_t backup_cluster_id = 0;
   Tick backup_tick = 0;
-  /// The restores from which that backup descends, newest first. The oldest may be omitted.
+  /// The restores from which that backup descends, newest first. See omit_oldest_restore().
   std::vector<RestoreRecord> earlier_restores;
 
   /// Returns whether the restored backup contains what the cluster origin_id committed at tick.
   [[nodiscard]] bool is_in_backup(std::uint64_t origin_id, Tick tick) const;
   /// Makes restore the last one. backup_history is that of the state from which it continues.
   void add_restore(const RestoreRecord& restore, const HistoryId& backup_history);
+
+  /// Requires an earlier restore. The oldest remaining one then only bounds the next, and its backup contains no tick.
+  void omit_oldest_restore();
 
   /// The last restore determines the earlier ones.
   bool operator==(const HistoryId& other) const {

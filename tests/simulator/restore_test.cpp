@@ -174,8 +174,10 @@ TEST(RolledBackSession, is_reported_after_a_cold_copy_that_no_edge_reveals) {
   EXPECT_KNOWN_FAILURE(EXPECT_EQ(reason, AttemptReason::session_rolled_back));
 }
 
+class MissedRestores : public testing::TestWithParam<int> {};
+
 /// Only the first restore loses p2's join, and each later backup is of a later tick.
-TEST(RolledBackSession, is_reported_after_three_missed_restores) {
+TEST_P(MissedRestores, are_reported_as_a_rollback) {
   SimulatedCluster cluster(create_late_join_scenario(130), get_tiny_game());
   cluster.advance_time(1s);
   cluster.get_player("p1").suspend(30s);
@@ -184,7 +186,7 @@ TEST(RolledBackSession, is_reported_after_three_missed_restores) {
   ASSERT_TRUE(run_procedure(cluster, {create_backup_step(cluster, backup)}, 5s));
   cluster.advance_time(8s - cluster.get_time());
   cluster.get_player("p2").suspend(100s);
-  for (int round = 0; round < 3; ++round) {
+  for (int round = 0; round < GetParam(); ++round) {
     ASSERT_TRUE(run_procedure(cluster, restore_backup(cluster, backup), 2s));
     ASSERT_TRUE(run_procedure(cluster, {create_backup_step(cluster, backup)}, 5s));
   }
@@ -193,6 +195,8 @@ TEST(RolledBackSession, is_reported_after_three_missed_restores) {
   cluster.advance_time(80s);
   EXPECT_EQ(cluster.get_end_reason(cluster.get_player("p2")), AttemptReason::session_rolled_back);
 }
+
+INSTANTIATE_TEST_SUITE_P(RolledBackSession, MissedRestores, testing::Values(3, 7, 12));
 
 TEST(RefusedClient, keeps_its_session_beyond_the_session_timeout) {
   Scenario scenario = create_street(1, 160);

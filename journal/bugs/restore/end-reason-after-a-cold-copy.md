@@ -15,5 +15,7 @@ request instead of naming its version. A reply omits the oldest restores that do
 
 **Tests.** `RolledBackSession.is_reported_*`, `SessionTracker.end_after_several_restores_depends_on_each_backup` and `ColdRestoreTest`.
 
-**Cost and limits.** Snapshot version 6, and one more byte per handshake reply. The reason can still be wrong if a client misses more
-than six restores, or a cold copy that no running edge reveals before the ticks pass those that it saw.
+**Cost and limits.** Snapshot version 6, and one more byte per handshake reply. A client that missed more than six restores
+still got the wrong reason, since the oldest listed backup seemed to contain every earlier tick. The list now ends with a record that only bounds
+its successor, so such a client gets `session_rolled_back` if its session has ended (`MissedRestores`). That errs towards a rollback: its join may have
+survived all of them. [`recover`](../../recover-command.md) records a cold copy without any edge.
