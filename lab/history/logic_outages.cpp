@@ -16,6 +16,7 @@ struct Voter {
   bool has_failed = false;
   bool is_in_gate = false;
   bool is_ready = true;
+  bool was_paused = false;  ///< Before its last gate.
 };
 
 /// Returns the distinct voters that have faults.
@@ -51,6 +52,7 @@ void update_voter(Voter& voter, double time_us) {
     if (fault->end_us && interval.end_us == time_us && ends_in_gate(*fault)) {
       voter.is_in_gate = true;
       voter.is_ready = false;
+      voter.was_paused = has_action(*fault, FaultAction::pause);
     }
   }
 }
@@ -64,7 +66,9 @@ bool try_commit(std::map<std::string, Voter>& voters, std::size_t voter_count) {
   };
   const std::size_t running_count = count_voters_except([](const Voter& /*voter*/) { return false; });
   const std::size_t ready_count = count_voters_except([](const Voter& voter) { return !voter.is_ready; });
-  const bool can_pass_gate = can_pass_rejoin_gate(voter_count, running_count, ready_count);
+  const std::size_t suspect_count =
+      running_count - count_voters_except([](const Voter& voter) { return voter.is_in_gate && voter.was_paused; });
+  const bool can_pass_gate = can_pass_rejoin_gate(voter_count, {running_count, ready_count, suspect_count});
   const bool has_quorum = count_voters_except([&](const Voter& voter) { return voter.is_in_gate && !can_pass_gate; }) >=
                           get_expected_quorum_size(voter_count);
   for (Voter& voter : std::views::values(voters)) {

@@ -16,12 +16,20 @@ inline constexpr Duration pause_without_gate_max = 2500ms;
   return voter_count < 4 ? voter_count / 2 + 1 : (voter_count + 3) / 2;
 }
 
-/// Returns whether a voter passes the rejoin gate without a leader. reachable_count includes that voter. ready_count
-/// counts the reachable ones that have committed a new entry since their last gate.
-[[nodiscard]] constexpr bool can_pass_rejoin_gate(std::size_t voter_count, std::size_t reachable_count,
-                                                  std::size_t ready_count) {
-  return ready_count > voter_count - get_expected_quorum_size(voter_count) ||
-         reachable_count + (voter_count < 4 ? 0 : 1) >= voter_count;
+/// The voters that one in the rejoin gate reaches, including itself.
+struct GateReplies {
+  std::size_t reachable_count = 0;
+  /// They have committed a new entry since their last gate.
+  std::size_t ready_count = 0;
+  /// They know that their logs may lack commits: after an empty or damaged disk, lost time or a long pause.
+  std::size_t suspect_count = 0;
+};
+
+/// Returns whether a voter passes the rejoin gate without a leader.
+[[nodiscard]] constexpr bool can_pass_rejoin_gate(std::size_t voter_count, const GateReplies& replies) {
+  const std::size_t quorum_size = get_expected_quorum_size(voter_count);
+  return replies.reachable_count == voter_count || replies.ready_count > voter_count - quorum_size ||
+         (voter_count >= 4 && replies.reachable_count + 1 == voter_count && replies.suspect_count + 1 < quorum_size);
 }
 
 }  // namespace twinrender

@@ -61,12 +61,15 @@ bool OutageMonitor::is_voter(const SimulatedLogicNode& node) const {
 }
 
 bool OutageMonitor::can_pass_gate(VoterSet partners, VoterSet voters) const {
-  VoterSet ready_nodes = 0;
+  GateReplies replies;
   for (const auto& node : logic_nodes_) {
-    ready_nodes |= node->is_ready() ? 1U << (node->get_id() - 1) : 0;
+    if (((partners & voters) >> (node->get_id() - 1) & 1U) != 0) {
+      ++replies.reachable_count;
+      replies.ready_count += node->is_ready() ? 1 : 0;
+      replies.suspect_count += node->has_suspect_log() ? 1 : 0;
+    }
   }
-  return can_pass_rejoin_gate(std::popcount(voters), std::popcount(partners & voters),
-                              std::popcount(partners & voters & ready_nodes));
+  return can_pass_rejoin_gate(std::popcount(voters), replies);
 }
 
 bool OutageMonitor::has_quorum(VoterSet voters) const {

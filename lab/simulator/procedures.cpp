@@ -4,6 +4,7 @@
 #include "logic/consensus/storage_format.h"
 #include "logic/state/format_migration.h"
 #include "protocol/errors.h"
+#include "simulator/recovery_procedure.h"
 #include "simulator/scenario_faults.h"
 
 namespace twinrender {
@@ -270,12 +271,21 @@ TierCopy take_cold_copy(SimulatedCluster& cluster) {
   return copy;
 }
 
-void restore_disks(SimulatedCluster& cluster, const TierCopy& copy, Duration downtime) {
+void replace_disks(SimulatedCluster& cluster, const TierCopy& copy, Duration downtime) {
   for (const auto& node : cluster.get_logic_nodes()) {
     node->replace_disk(copy.disks.at(node->get_id()));
     cluster.schedule_at(cluster.get_time() + downtime, [&started = *node] { started.start(); });
   }
   cluster.record_disk_restore(copy.tick, copy.tick_max);
+}
+
+void restore_disks(SimulatedCluster& cluster, const TierCopy& copy, Duration downtime) {
+  replace_disks(cluster, copy, downtime);
+  std::vector<SimulatedLogicNode*> members;
+  for (const Member& member : cluster.get_members()) {
+    members.push_back(cluster.get_logic_nodes()[member.id - 1].get());
+  }
+  recover_cluster(cluster, members);
 }
 
 }  // namespace twinrender

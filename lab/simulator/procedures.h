@@ -51,6 +51,8 @@ struct TierCopy {
 /// Stops the logic tier, copies every disk and starts the tier again.
 [[nodiscard]] TierCopy take_cold_copy(SimulatedCluster& cluster);
 /// Stops the logic tier and replaces every disk. The nodes start after downtime.
+void replace_disks(SimulatedCluster& cluster, const TierCopy& copy, Duration downtime);
+/// The same, followed by recover_cluster().
 void restore_disks(SimulatedCluster& cluster, const TierCopy& copy, Duration downtime);
 
 }  // namespace twinrender

@@ -63,6 +63,7 @@ RandomFaults::RandomFaults(SimulatedCluster& cluster, const SeededRandom& random
                     &RandomFaults::resume_replaced_voter,
                     &RandomFaults::roll_back_voter,
                     &RandomFaults::restore_cold_copy,
+                    &RandomFaults::recover_from_survivors,
                     &RandomFaults::restore_live_backup,
                     &RandomFaults::upgrade_rules};
   // Each seed uses a few kinds only, so that many seeds have no outage that would excuse a long gap.
@@ -303,26 +304,6 @@ Procedure RandomFaults::draw_voter_replacement() {
     }
   }
   return cluster_.get_logic_nodes().size() + voters.size() <= logic_node_count_max ? procedure : Procedure{};
-}
-
-void RandomFaults::restore_cold_copy() {
-  const auto copy = std::make_shared<TierCopy>();
-  const auto has_all_data = [this] {
-    return data_loss_count_ == 0 && cluster_.get_applied_tick() > abandoned_tick_ &&
-           std::ranges::none_of(cluster_.get_logic_nodes(), [](const auto& node) {
-             return !node->is_retired() && (node->get_disk_contents() == DiskContents::foreign ||
-                                            node->get_disk_contents() == DiskContents::corrupt);
-           });
-  };
-  const auto restore_copy = [this, copy] {
-    abandoned_tick_ = cluster_.get_applied_tick();
-    restore_disks(cluster_, *copy, draw_time(50ms, 1s));
-    // One disk of the abandoned history would fork the restored one.
-    disk_copies_.clear();
-    restart_edges();
-  };
-  try_start_procedure({has_all_data, create_action_step([this, copy] { *copy = take_cold_copy(cluster_); }),
-                       create_delay_step(cluster_, draw_duration()), create_action_step(restore_copy)});
 }
 
 void RandomFaults::restore_live_backup() {

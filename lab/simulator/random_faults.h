@@ -54,6 +54,7 @@ class RandomFaults {
   void abandon_command();
   void replace_voters();
   void restore_cold_copy();
+  void recover_from_survivors();
   void restore_live_backup();
   void upgrade_rules();
 
@@ -76,6 +77,10 @@ class RandomFaults {
   /// Separates the lagging voters, the rolled-back machine and joining_count holders from the other logic nodes.
   void partition_rolled_back_voter(Rollback& rollback, std::size_t joining_count);
   void end_rollback(const std::shared_ptr<Rollback>& rollback);
+  /// Returns whether no member has lost data that it has not copied again.
+  [[nodiscard]] bool has_all_data() const;
+  /// Forbids any loss of data until every member has caught up.
+  void protect_recovered_log();
   /// Half of the time, restarts as many edges as the limit allows.
   void restart_edges();
   /// Does nothing while another procedure runs.

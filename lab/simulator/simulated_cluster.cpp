@@ -136,6 +136,7 @@ std::unique_ptr<SimulatedLogicNode> SimulatedCluster::create_logic_node(NodeId i
                                        .snapshot_interval_entry_count = options_.snapshot_interval_entry_count},
                          .first_tick = options_.first_tick,
                          .entry_size_limit_min = options_.entry_size_limit_min};
+  settings.consensus.cluster_id = cluster_id_;
   const auto handle_crash = [this] {
     if (outage_monitor_) {
       outage_monitor_->handle_logic_crash(get_time());
@@ -184,6 +185,14 @@ void SimulatedCluster::retire_logic_node(NodeId id) {
   logic_nodes_.at(id - 1)->retire();
 }
 
+void SimulatedCluster::record_recovery(ClusterId id, std::uint64_t founding_term) {
+  founding_ticks_[founding_term].reset();
+  cluster_id_ = id;
+  for (const auto& edge : edges_) {
+    edge->set_cluster_id(id);
+  }
+}
+
 void SimulatedCluster::distribute_members() {
   for (const auto& node : logic_nodes_) {
     if (find_member(members_, node->get_id()) != nullptr) {
@@ -223,6 +232,7 @@ std::unique_ptr<SimulatedEdge> SimulatedCluster::start_edge(std::size_t site_ind
                         .render_extra_cost = site.render_extra_cost,
                         .render_serial_cost = site.render_serial_cost,
                         .defect = site.defect};
+  settings.cluster_id = cluster_id_;
   plant_bug(options_.planted_bug, settings);
   if (options_.configure_edge) {
     options_.configure_edge(site_index, settings);
@@ -360,6 +370,9 @@ void SimulatedCluster::check_logic_state(SimulatedLogicNode& node, Tick tick) {
       restore_tick > backup_restore_tick_) {
     record_backup_restore(restore_tick);
   }
+  if (is_changed_by_recovery(node, tick)) {
+    return;
+  }
   if (node.is_diverged()) {
     if (const std::pair run(node.get_id(), node.get_crash_count()); std::exchange(diverged_run_, run) != run) {
       invariant_checker_.discard_diverged_states();
@@ -378,6 +391,17 @@ void SimulatedCluster::check_logic_state(SimulatedLogicNode& node, Tick tick) {
     invariant_checker_.check_state(node.get_name(), tick, node.get_node().compute_state_hash(),
                                    node.get_node().get_sessions());
   }
+}
+
+/// A recovery's entry changes the state without a tick, so that tick has two states.
+bool SimulatedCluster::is_changed_by_recovery(SimulatedLogicNode& node, Tick tick) {
+  const auto next = founding_ticks_.upper_bound(node.get_node().get_consensus().get_applied_position().term);
+  if (next == founding_ticks_.begin()) {
+    return false;
+  }
+  std::optional<Tick>& founding_tick = std::prev(next)->second;
+  founding_tick = founding_tick.value_or(tick);
+  return tick <= *founding_tick;
 }
 
 void SimulatedCluster::sample_site_loads() {

@@ -82,6 +82,9 @@ class SimulatedCluster {
 
   /// Returns the members in the operator's configuration file.
   [[nodiscard]] const std::vector<Member>& get_members() const { return members_; }
+  /// Configures the id that a recovery has drawn for the edges, and for the logic nodes that are created later.
+  void record_recovery(ClusterId id, std::uint64_t founding_term);
+  [[nodiscard]] ClusterId get_cluster_id() const { return cluster_id_; }
   /// The operator's side of a change of voters. replace_voter() calls them in this order.
   [[nodiscard]] Member add_voter_node();
   void announce_removal(NodeId id);
@@ -123,6 +126,7 @@ class SimulatedCluster {
   void handle_client_event(std::size_t player_index, const ClientEvent& event);
   void repeat_action(Duration interval, Scheduler::Action action);
   void check_logic_state(SimulatedLogicNode& node, Tick tick);
+  [[nodiscard]] bool is_changed_by_recovery(SimulatedLogicNode& node, Tick tick);
   void record_backup_restore(Tick restore_tick);
   void sample_site_loads();
   [[nodiscard]] bool can_pass(const RadioDatagram& datagram);
@@ -148,6 +152,9 @@ class SimulatedCluster {
   std::optional<PlayerContext> player_context_;
   EndpointIndex last_endpoint_ = ServerNetwork::radio_endpoint;
   std::vector<Member> members_;
+  ClusterId cluster_id_ = 0;
+  /// By the founding term of each recovery, the first tick that a node has had from that term on.
+  std::map<std::uint64_t, std::optional<Tick>> founding_ticks_;
   LogicNodeList logic_nodes_;
   LogicNodeList duplicate_voters_;
   EdgeList edges_;

@@ -25,6 +25,8 @@ class SimulatedEdge final : public SimulatedServer, private DatagramSender, priv
   void replace_feed_node(NodeId old_id, NodeId new_id) {
     std::ranges::replace(settings_.feed_node_ids, old_id, new_id);
   }
+  /// Takes effect at the next start.
+  void set_cluster_id(std::uint64_t id) { settings_.cluster_id = id; }
   /// The spare links come last.
   [[nodiscard]] std::deque<FeedLink>& get_feed_links() { return feed_links_; }
   /// Call it every few milliseconds.

@@ -158,6 +158,8 @@ void SimulatedLogicNode::replay_process(const MemorySnapshot& snapshot) {
   disk_.restore_state(snapshot.disk);
   disk_record_ = snapshot.record;
   is_in_gate_ = false;
+  is_in_first_gate_ = false;
+  may_hide_rollback_ = true;
   gate_last_index_ = snapshot.gate_last_index;
   for (const ConnectionId connection_id : snapshot.connection_ids) {
     last_connection_id_ = std::max(last_connection_id_, connection_id);
@@ -169,13 +171,13 @@ void SimulatedLogicNode::rewind_monotonic_clock(TimePoint time) {
   get_context().trace.count_event("clocks lost time");
   get_context().trace.log("{} has lost_time_ms={}", get_name(), (read_clock() - time) / 1ms);
   get_clock().step_monotonic_clock(time - read_clock());
-  may_take_gate_ = true;
+  may_hide_rollback_ = true;
 }
 
 void SimulatedLogicNode::step_wall_clock(Duration step) {
   get_context().trace.log("{} has a wall clock step_ms={}", get_name(), step / 1ms);
   SimulatedServer::step_wall_clock(step);
-  may_take_gate_ = true;
+  may_hide_rollback_ = true;
 }
 
 void SimulatedLogicNode::corrupt_disk() {
@@ -203,6 +205,8 @@ void SimulatedLogicNode::handle_start() {
                 disk_record_, read_clock(),    get_clock().get_wall_clock_offset()};
   }
   has_stored_log_ = false;
+  may_hide_rollback_ = false;
+  event_time_ = get_context().scheduler.get_time();
   crash_on_expected_error([&] { create_node(read_clock(), settings, *installed_game_); });
 }
 
@@ -226,7 +230,7 @@ void SimulatedLogicNode::handle_crash() {
   connections_.clear();
   observed_status_ = {};
   history_.reset();
-  may_take_gate_ = true;
+  is_in_first_gate_ = true;
   is_in_gate_ = true;
   crash_observer_();
 }
@@ -267,12 +271,13 @@ void SimulatedLogicNode::finish_event() {
 
 void SimulatedLogicNode::track_gate(const ConsensusStatus& status) {
   const Duration now = get_context().scheduler.get_time();
-  may_take_gate_ |= now - std::exchange(event_time_, now) > pause_without_gate_max;
+  may_hide_rollback_ |= now - std::exchange(event_time_, now) > pause_without_gate_max;
   const bool is_in_gate =
       !status.is_caught_up && node_->get_consensus().get_diagnostics(read_clock()).gate_passage == GatePassage::waiting;
   if (std::exchange(is_in_gate_, is_in_gate) && !is_in_gate) {
     gate_last_index_ = status.last_index;
-    may_take_gate_ = status.is_clock_suspect;
+    may_hide_rollback_ = status.is_clock_suspect;
+    is_in_first_gate_ = false;
   }
 }
 

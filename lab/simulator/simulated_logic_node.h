@@ -54,6 +54,7 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
   }
   /// These take effect at the next start.
   void set_seed_members(std::vector<Member> members) { settings_.consensus.seed_members = std::move(members); }
+  void set_cluster_id(ClusterId id) { settings_.consensus.cluster_id = id; }
   void install_game(const Game& game) { installed_game_ = &game; }
   [[nodiscard]] const Game& get_installed_game() const { return *installed_game_; }
   [[nodiscard]] bool runs_installed_game() const { return game_ && &game_->get_game() == installed_game_; }
@@ -80,9 +81,14 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
   [[nodiscard]] std::uint64_t get_event_count() const { return event_count_; }
   [[nodiscard]] DiskContents get_disk_contents() const { return disk_contents_; }
   /// Returns whether a start, a long pause or a fault of the clocks has sent the node to the rejoin gate, where it is.
-  [[nodiscard]] bool is_in_required_gate() const { return may_take_gate_ && is_in_gate_; }
+  [[nodiscard]] bool is_in_required_gate() const { return is_in_gate_ && (is_in_first_gate_ || may_hide_rollback_); }
   /// Returns whether the node has applied an entry that it received after its last gate.
   [[nodiscard]] bool is_ready() const { return !is_in_gate_ && observed_status_.applied_index > gate_last_index_; }
+  /// Returns whether the node is in the gate after an empty or corrupt disk, a long pause or a fault of the clocks.
+  [[nodiscard]] bool has_suspect_log() const {
+    return is_in_gate_ &&
+           (may_hide_rollback_ || (is_in_first_gate_ && !has_stored_log_) || disk_contents_ == DiskContents::corrupt);
+  }
   /// Returns whether the node found a log at its last start.
   [[nodiscard]] bool has_stored_log() const { return has_stored_log_; }
   /// Makes every write take longer than an election timeout.
@@ -137,7 +143,9 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
   SimulatedPositionRecord disk_record_;
   DiskContents disk_contents_ = DiskContents::own;
   bool has_stored_log_ = false;
-  bool may_take_gate_ = true;
+  bool is_in_first_gate_ = true;
+  /// Since the last gate, there was a long pause, a fault of the clocks or a return to a memory snapshot.
+  bool may_hide_rollback_ = false;
   bool is_in_gate_ = true;
   std::uint64_t gate_last_index_ = 0;
   Duration event_time_{};

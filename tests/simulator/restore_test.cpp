@@ -1,6 +1,5 @@
 #include "protocol/errors.h"
 #include "simulator/procedures.h"
-#include "support/known_issue.h"
 #include "support/simulated_street.h"
 
 namespace twinrender {
@@ -168,10 +167,7 @@ TEST(RolledBackSession, is_reported_after_a_cold_copy_has_discarded_a_later_tomb
 }
 
 TEST(RolledBackSession, is_reported_after_a_cold_copy_that_no_edge_reveals) {
-  const std::optional<AttemptReason> reason = get_end_reason_after_cold_copy(true);
-  ASSERT_TRUE(reason == AttemptReason::session_closed || reason == AttemptReason::session_rolled_back);
-  // Known issue: see journal/bugs/restore/end-reason-after-a-cold-copy.md.
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(reason, AttemptReason::session_rolled_back));
+  EXPECT_EQ(get_end_reason_after_cold_copy(true), AttemptReason::session_rolled_back);
 }
 
 class MissedRestores : public testing::TestWithParam<int> {};
@@ -286,7 +282,7 @@ TEST(SoleVoterImage, serves_no_edge_that_saw_lost_commits_through_a_learner_or_a
     const TierCopy image = take_cold_copy(cluster);
     for (int history_index = 0; history_index < 2; ++history_index) {
       reboot_machines();
-      restore_disks(cluster, image, 100ms);
+      replace_disks(cluster, image, 100ms);
       cluster.advance_time(3s);
     }
     cluster.advance_time(5s);

@@ -1,4 +1,5 @@
 // Six voters in three zones, with one edge always down.
+#include "simulator/recovery_procedure.h"
 #include "simulator/voter_faults.h"
 
 namespace twinrender {
@@ -81,6 +82,38 @@ TEST_P(ZoneLoss, play_resumes_after_a_power_loss_from_which_one_voter_never_retu
   std::ranges::for_each(voters, &SimulatedLogicNode::start);
   EXPECT_TRUE(wait_for_commits(cluster, 3s));
   EXPECT_TRUE(have_promises_held_to_end(cluster));
+}
+
+TEST_P(ZoneLoss, recovery_loses_nothing_after_a_power_loss_from_which_two_voters_never_return) {
+  lose_zone();
+  std::vector<SimulatedLogicNode*> survivors = list_nodes_from_leader(cluster);
+  std::erase_if(survivors, [](const SimulatedLogicNode* voter) { return !voter->is_running(); });
+  std::ranges::for_each(survivors, &SimulatedLogicNode::cut_power);
+  std::ranges::for_each(survivors, &SimulatedLogicNode::start);
+  EXPECT_FALSE(wait_for_commits(cluster, 6s));
+
+  std::ranges::for_each(survivors, &SimulatedLogicNode::crash);
+  const LogSelection selection = recover_cluster(cluster, survivors);
+  EXPECT_EQ(selection.loss_reasons, std::vector<std::string>{});
+  EXPECT_EQ(selection.tolerated_rollback_count, 1);
+  for (const auto& voter : cluster.get_logic_nodes()) {
+    if (voter->is_isolated()) {
+      voter->reconnect();
+      voter->replace_disk({});
+      voter->set_cluster_id(cluster.get_cluster_id());
+    }
+    voter->start();
+  }
+  EXPECT_TRUE(wait_for_commits(cluster, 3s));
+  EXPECT_TRUE(have_promises_held_to_end(cluster));
+}
+
+TEST_P(ZoneLoss, recovery_from_one_zone_reports_a_possible_loss) {
+  std::vector<SimulatedLogicNode*> survivors = list_nodes_from_leader(cluster);
+  std::ranges::for_each(survivors, &SimulatedLogicNode::cut_power);
+  std::erase_if(survivors,
+                [](const SimulatedLogicNode* voter) { return get_zone_index(voter->get_id()) != GetParam(); });
+  EXPECT_NE(recover_cluster(cluster, survivors).loss_reasons, std::vector<std::string>{});
 }
 
 INSTANTIATE_TEST_SUITE_P(Simulation, ZoneLoss, testing::Range<std::size_t>(0, zone_count),
