@@ -39,7 +39,7 @@ Tick find_last_tick(const MemoryLog& log) {
 }
 
 /// Only their owner can read the files that a recovery writes.
-const std::filesystem::path& check_owner(const std::filesystem::path& directory) {
+std::filesystem::path check_owner(std::filesystem::path directory) {
   struct stat status{};
   if (::stat(directory.c_str(), &status) == 0 && status.st_uid != ::geteuid()) {
     throw InputError(
