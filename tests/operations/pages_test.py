@@ -87,7 +87,7 @@ class PagesTest(PageFixture):
         site_ids = [*HOSTILE_SITE_IDS, "two\nlines\x1b[2J"]
         self.write_scenario(site_ids)
         self.create_cluster()
-        table = self.run_command("status", expected_statuses=(0, 1))
+        table = self.run_command("status", expected_statuses=(0, 1)).split("\nhint:")[0]
         self.assertEqual([row.split()[0] for row in table.splitlines()[-4:]],
                          [*HOSTILE_SITE_IDS, r'"two\nlines\x1b[2J"'])
         self.stop_nodes()
