@@ -42,6 +42,11 @@ static void handle_events(twinrender_client* client, struct Progress* progress) 
     } else if (event.type == TWINRENDER_EVENT_HANDOVER_FINISHED) {
       printf("handover to %s %s: %s, freeze %.1f ms\n", event.site_id, event.outcome, event.reason,
              (double)event.freeze_ns / 1e6);
+      twinrender_gate_failure failure;
+      if (check_result(twinrender_client_get_gate_failure(client, &failure))) {
+        printf("  %s is %g, but the region at %" PRIu32 ", %" PRIu32 " has %g\n", failure.limit, failure.threshold,
+               failure.left, failure.top, failure.value);
+      }
       progress->has_handed_over |= strcmp(event.outcome, "completed") == 0;
     }
   }

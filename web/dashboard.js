@@ -280,11 +280,15 @@ function createLogicRow(node) {
     formatSecondsAsMs(node.consensus.is_ready_leader ? node.commit_latency.p99 : null)];
 }
 
+function describeReason({ reason, gate_failure: failure }) {
+  return failure ? `${reason}: ${failure.limit} at ${failure.width}x${failure.height}+${failure.left}+${failure.top}` : reason;
+}
+
 function createAttemptRow(attempt) {
   return [
     attempt.unix_s ? new Date(1000 * attempt.unix_s).toLocaleTimeString("en-GB") : "earlier", attempt.kind,
     attempt.source_site_id, attempt.destination_site_id,
-    createBadge(attempt.outcome, attempt.outcome === "completed" ? "success" : "warning"), attempt.reason,
+    createBadge(attempt.outcome, attempt.outcome === "completed" ? "success" : "warning"), describeReason(attempt),
     formatSecondsAsMs(attempt.freeze), formatSecondsAsMs(attempt.switched_after),
     formatNumber(attempt.matched_frame_count > 0 ? attempt.window_ssim_min : null, "", 3), attempt.session_id];
 }

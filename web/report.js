@@ -88,6 +88,11 @@ function drawTables() {
     Object.entries(report.attempts).flatMap(([kind, outcomes]) =>
       Object.entries(outcomes).flatMap(([outcome, reasons]) =>
         Object.entries(reasons).map(([reason, count]) => [kind, outcome, reason, formatNumber(count)]))));
+  const gateFailures = Object.entries(report.gate_failures);
+  if (gateFailures.length > 0) {
+    drawTable(getElement("gate-failures"), ["Failed limit of the gate", "Most frequent region", "Count"],
+      gateFailures.map(([limit, entry]) => [limit, entry.most_frequent_region, formatNumber(entry.count)]));
+  }
   drawTable(getElement("freeze-figures"), ["Figure", "p99", "Population"], [
     ["Headline", "freeze_p99_ms", "Completed handovers, without the gaps of edge faults and outages"],
     ["With faults and outages", "freeze_with_faults_and_outages_p99_ms", "Completed handovers, with every gap"],

@@ -1,6 +1,7 @@
-foreach(program chain_loss_experiment lossy_gate_experiment video_benchmark)
+foreach(program chain_loss_experiment lossy_gate_experiment masked_gate_experiment video_benchmark)
   add_executable(${program} ${program}.cpp)
   target_include_directories(${program} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${program} PRIVATE twinrender_creatures twinrender_video fmt::fmt)
 endforeach()
 target_link_libraries(video_benchmark PRIVATE benchmark::benchmark hwy::hwy)
+target_link_libraries(masked_gate_experiment PRIVATE twinrender_client)

@@ -97,6 +97,18 @@ typedef struct twinrender_gate_thresholds {
   float detail_ratio_max;
 } twinrender_gate_thresholds;
 
+/// Why the similarity gate has cancelled a handover. See docs/gate.md.
+typedef struct twinrender_gate_failure {
+  /// A member of twinrender_gate_thresholds, "flicker_max" or "masked_ratio_max".
+  char limit[32];
+  float threshold;
+  float value;    ///< Of the last pair of frames that missed a limit.
+  uint32_t left;  ///< The region that has this value, in pixels from the top left corner.
+  uint32_t top;
+  uint32_t width;
+  uint32_t height;
+} twinrender_gate_failure;
+
 /// Angles are in units of 1/65536 turn.
 typedef struct twinrender_pose {
   uint16_t yaw;   ///< Clockwise from north.
@@ -218,6 +230,9 @@ twinrender_result twinrender_client_get_frame(twinrender_client* client, int64_t
                                               size_t size, twinrender_frame* frame);
 /// Takes the oldest event. The handle keeps the newest 4096.
 twinrender_result twinrender_client_poll_event(twinrender_client* client, twinrender_event* event);
+/// Explains the last TWINRENDER_EVENT_HANDOVER_FINISHED that twinrender_client_poll_event() has returned, if its reason
+/// was "similarity_below_threshold". Returns TWINRENDER_EMPTY if no limit caused that event.
+twinrender_result twinrender_client_get_gate_failure(twinrender_client* client, twinrender_gate_failure* failure);
 twinrender_result twinrender_client_get_status(twinrender_client* client, twinrender_status* status);
 
 #ifdef __cplusplus

@@ -75,7 +75,7 @@ struct RenderResult {
   /// Passed to the encoder as EncoderInput::surface. It must stay unchanged until the next request with the same
   /// buffer_index, or until the renderer is reset or destroyed.
   const FrameSurface* surface = nullptr;
-  /// The renderer has written RenderRequest::cosmetic_mask.
+  /// The renderer supplies masks. It is equal in all compared frames, also in those without any effect.
   bool has_cosmetic_mask = false;
 };
 

@@ -1,3 +1,5 @@
+#include <unistd.h>
+
 #include "commands/lab_commands.h"
 #include "daemon/edge_start_check.h"
 #include "determinism/determinism_check.h"
@@ -15,6 +17,7 @@ struct DeterminismArguments {
   std::size_t rendered_player_count = 4;
   std::filesystem::path output_path;
   std::filesystem::path reference_path;
+  std::filesystem::path picture_path;
   std::optional<std::string> codec_name;
   bool is_forced = false;
 };
@@ -38,12 +41,37 @@ void write_output(const ChecksumList& checksums, const DeterminismArguments& arg
   write_checksums(checksums, path);
 }
 
+std::filesystem::path create_temporary_picture() {
+  constexpr std::string_view extension = ".png";
+  std::string path = std::filesystem::temp_directory_path() / fmt::format("twinrender-difference-XXXXXX{}", extension);
+  const int descriptor = mkstemps(path.data(), extension.size());
+  if (descriptor < 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot create " + path);
+  }
+  close(descriptor);
+  return path;
+}
+
+void report_frame_difference(const FrameDifference& difference, const std::filesystem::path& picture_path) {
+  if (difference.gate_failure) {
+    fmt::print("the gate rejects these frames: {}\n", describe_gate_failure(*difference.gate_failure));
+  } else {
+    fmt::print("the gate accepts these frames\n");
+  }
+  const std::filesystem::path path = picture_path.empty() ? create_temporary_picture() : picture_path;
+  draw_frame_difference(difference).write_png(path);
+  fmt::print("{} shows both frames, their differences in red and their masks in blue\n", path.string());
+}
+
 /// Returns the exit status.
 int run_determinism_check(const Game& game, const DeterminismArguments& arguments) {
   const bool has_reference = !arguments.reference_path.empty();
   const ChecksumList reference = has_reference ? read_checksums(arguments.reference_path) : ChecksumList{};
   if (has_reference && exists(arguments.output_path) && equivalent(arguments.output_path, arguments.reference_path)) {
     throw InputError(fmt::format("--output would replace the reference {}", arguments.reference_path.string()));
+  }
+  if (!arguments.is_forced && exists(arguments.picture_path)) {
+    throw InputError(fmt::format("{}: the file exists; replace it with --force", arguments.picture_path.string()));
   }
   const Scenario scenario = arguments.scenario_path.empty()
                                 ? create_plaza_scenario(arguments.seed, arguments.player_count, arguments.duration_s)
@@ -59,6 +87,9 @@ int run_determinism_check(const Game& game, const DeterminismArguments& argument
         "{} diverged at tick {} {}\n", divergence->part, divergence->tick,
         result.divergence ? "between two replicas in this process" : "from " + arguments.reference_path.string());
   }
+  if (result.frame_difference) {
+    report_frame_difference(*result.frame_difference, arguments.picture_path);
+  }
   if (!arguments.output_path.empty()) {
     write_output(result.checksums, arguments);
   }
@@ -71,6 +102,9 @@ int run_determinism_check(const Game& game, const DeterminismArguments& argument
   }
   fmt::print("state and frames are equal in all {} ticks of {} players{}\n", result.checksums.size(),
              scenario.players.size(), has_reference ? ", and match " + arguments.reference_path.string() : "");
+  if (result.has_cosmetic_masks) {
+    fmt::print("frames with a cosmetic mask were compared outside it, and only within this run\n");
+  }
   return 0;
 }
 
@@ -98,7 +132,10 @@ void add_determinism_command(CLI::App& app, CommandContext& context) {
                    "An edge must start with this codec; default: the scenario's or the game's")
       ->type_name("NAME");
   command->add_option("--output", arguments->output_path, "Write the checksums of every tick to this file");
-  command->add_flag("--force", arguments->is_forced, "Replace an --output file that has other content");
+  command->add_option("--picture", arguments->picture_path,
+                      "Draw divergent frames into this PNG file; default: a temporary file");
+  command->add_flag("--force", arguments->is_forced,
+                    "Replace a --picture file, or an --output file that has other content");
   command->add_option("--compare", arguments->reference_path, "Compare with the --output of another build or machine");
   command->callback([&context, arguments] { context.exit_status = run_determinism_check(context.game, *arguments); });
 }

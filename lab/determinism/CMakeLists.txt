@@ -1,1 +1,1 @@
-twinrender_add_module(determinism twinrender_logic twinrender_loadgen twinrender_scenario)
+twinrender_add_module(determinism twinrender_logic twinrender_loadgen twinrender_pictures twinrender_scenario)

@@ -3,7 +3,6 @@
 #include <fstream>
 #include <map>
 #include <sstream>
-#include <thread>
 
 #include "determinism/input_stream.h"
 #include "logic/state/logic_state.h"
@@ -13,9 +12,10 @@
 namespace twinrender {
 namespace {
 
-/// The twin replays this many ticks after the source has run them all, so state outside World is then ahead of it.
-constexpr std::size_t batch_tick_count = 60;
-constexpr Duration ready_timeout = 60s;
+/// The twin replays a batch of ticks after the source has run them all, so state outside World is then ahead of it.
+constexpr std::size_t batch_tick_count_max = 60;
+/// Bounds the frames that a replica keeps of a batch.
+constexpr std::size_t batch_size_max = std::size_t{128} << 20U;
 constexpr std::string_view file_header = "tick inputs state frames";
 
 /// One logic state and its renderers. The twin differs in everything that a game must not depend on.
@@ -24,7 +24,9 @@ class Replica {
   Replica(const Game& game, bool is_twin)
       : game_(game), is_twin_(is_twin), state_(std::make_unique<LogicState>(game.get_profile(), game.get_logic())) {}
 
-  void run_batch(std::span<const TickInput> batch) {
+  /// Returns the frames of each tick. That of a session that is not open has no pixels.
+  std::vector<std::vector<MaskedFrame>> run_batch(std::span<const TickInput> batch) {
+    std::vector<std::vector<MaskedFrame>> frames;
     if (is_twin_) {
       auto restored = std::make_unique<LogicState>(game_.get_profile(), game_.get_logic());
       restored->restore_snapshot(state_->save_snapshot());
@@ -34,22 +36,27 @@ class Replica {
       state_->apply_entry({.tick = input.tick, .clock_epoch = 1, .commands = input.commands});
       TickChecksums tick{extend_hash(hash_bytes(input.commands), hash_bytes(encode_message(input.poses))),
                          hash_bytes(state_->save_snapshot())};
+      std::vector<MaskedFrame>& tick_frames = frames.emplace_back();
       for (std::size_t index = 0; index < input.poses.size(); ++index) {
-        tick.frames = extend_hash(tick.frames, hash_frame(index + 1, input.poses[index]));
+        const MaskedFrame& frame = tick_frames.emplace_back(render_frame(index + 1, input.poses[index]));
+        has_cosmetic_masks_ = has_cosmetic_masks_ || !frame.cosmetic_mask.empty();
+        tick.frames = extend_hash(tick.frames,
+                                  frame.pixels.empty() || !frame.cosmetic_mask.empty() ? 0 : hash_bytes(frame.pixels));
       }
       checksums_.push_back(tick);
     }
+    return frames;
   }
 
+  [[nodiscard]] bool has_cosmetic_masks() const { return has_cosmetic_masks_; }
   [[nodiscard]] const ChecksumList& get_checksums() const { return checksums_; }
 
  private:
-  /// Returns 0 if the session is not open.
-  std::uint64_t hash_frame(SessionId session_id, const ViewPose& pose) {
+  MaskedFrame render_frame(SessionId session_id, const ViewPose& pose) {
     const GameProfile& profile = game_.get_profile();
     const Entity* avatar = state_->get_entities().find_entity(session_id);
     if (avatar == nullptr) {
-      return 0;
+      return {};
     }
     std::vector<const Entity*> entities = state_->get_entities().find_nearest(
         avatar->position, profile.view_range_cm, std::size_t{profile.visible_entity_count_max} + 1);
@@ -58,38 +65,35 @@ class Replica {
     if (is_twin_) {
       std::ranges::reverse(entities);
     }
-    Bytes frame(profile.frame_format.get_frame_size(), is_twin_ ? 0xFF : 0);
-    get_renderer(session_id).render({state_->get_tick(), state_->get_tick(), pose, avatar, entities}, frame);
-    return hash_bytes(frame);
-  }
-
-  Renderer& get_renderer(SessionId session_id) {
-    std::unique_ptr<Renderer>& renderer = renderers_[session_id];
-    if (!renderer) {
-      renderer = game_.create_renderer({});
-    }
-    for (Duration waited{}; !renderer->is_ready(); waited += tick_period) {
-      if (waited > ready_timeout) {
-        throw InputError(fmt::format("Renderer::is_ready() stayed false for {} s", ready_timeout / 1s));
-      }
-      std::this_thread::sleep_for(tick_period);
-    }
-    return *renderer;
+    BlockingRenderer& renderer = renderers_.try_emplace(session_id, game_).first->second;
+    return renderer.render_frame({state_->get_tick(), state_->get_tick(), pose, avatar, entities}, is_twin_ ? 0xFF : 0);
   }
 
   const Game& game_;
   bool is_twin_;
   std::unique_ptr<LogicState> state_;
-  std::map<SessionId, std::unique_ptr<Renderer>> renderers_;
+  std::map<SessionId, BlockingRenderer> renderers_;
   ChecksumList checksums_;
+  bool has_cosmetic_masks_ = false;
 };
 
-std::vector<TickInput> generate_batch(InputStream& stream) {
+std::vector<TickInput> generate_batch(InputStream& stream, std::size_t batch_tick_count) {
   std::vector<TickInput> batch;
   for (std::optional<TickInput> input; batch.size() < batch_tick_count && (input = stream.generate_tick());) {
     batch.push_back(std::move(*input));
   }
   return batch;
+}
+
+std::optional<FrameDifference> find_first_difference(const FrameFormat& format,
+                                                     std::span<const MaskedFrame> source_frames,
+                                                     std::span<const MaskedFrame> twin_frames) {
+  for (std::size_t index = 0; index < source_frames.size(); ++index) {
+    if (auto difference = find_frame_difference(format, source_frames[index], twin_frames[index])) {
+      return difference;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -98,14 +102,30 @@ DeterminismResult check_determinism(const Game& game, const Scenario& scenario, 
   InputStream stream(scenario, game, rendered_player_count);
   Replica source(game, false);
   Replica twin(game, true);
-  for (auto batch = generate_batch(stream); !batch.empty(); batch = generate_batch(stream)) {
-    source.run_batch(batch);
-    twin.run_batch(batch);
-    if (const auto divergence = find_divergence(source.get_checksums(), twin.get_checksums())) {
-      return {source.get_checksums(), divergence};
+  const FrameFormat& format = game.get_profile().frame_format;
+  const std::size_t tick_size =
+      std::min(rendered_player_count, scenario.players.size()) * (format.get_frame_size() + format.get_luma_size());
+  const std::size_t batch_tick_count =
+      std::clamp<std::size_t>(batch_size_max / (tick_size + 1), 1, batch_tick_count_max);
+  DeterminismResult result;
+  for (std::vector<TickInput> batch;
+       !result.divergence && !(batch = generate_batch(stream, batch_tick_count)).empty();) {
+    const auto source_frames = source.run_batch(batch);
+    const auto twin_frames = twin.run_batch(batch);
+    result.divergence = find_divergence(source.get_checksums(), twin.get_checksums());
+    // Checksums omit masked frames, so these may diverge earlier.
+    const auto has_equal_states = [&](Tick tick) {
+      return !result.divergence || tick < result.divergence->tick || result.divergence->part == "frames";
+    };
+    for (std::size_t index = 0; index < batch.size() && !result.frame_difference && has_equal_states(batch[index].tick);
+         ++index) {
+      result.frame_difference = find_first_difference(format, source_frames[index], twin_frames[index]);
+      result.divergence = result.frame_difference ? Divergence{batch[index].tick, "frames"} : result.divergence;
     }
   }
-  return {source.get_checksums()};
+  result.checksums = source.get_checksums();
+  result.has_cosmetic_masks = source.has_cosmetic_masks();
+  return result;
 }
 
 std::optional<Divergence> find_divergence(const ChecksumList& first, const ChecksumList& second) {

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "determinism/frame_difference.h"
 #include "scenario/scenario.h"
 #include "twinrender/game.h"
 
@@ -10,7 +11,7 @@ namespace twinrender {
 struct TickChecksums {
   std::uint64_t inputs = 0;
   std::uint64_t state = 0;
-  std::uint64_t frames = 0;
+  std::uint64_t frames = 0;  ///< Omits the frames with a cosmetic mask, which may differ from run to run.
 
   bool operator==(const TickChecksums&) const = default;
 };
@@ -28,10 +29,12 @@ struct Divergence {
 struct DeterminismResult {
   ChecksumList checksums;  ///< Of the first replica. It ends soon after a divergence.
   std::optional<Divergence> divergence;
+  std::optional<FrameDifference> frame_difference;  ///< Set if the divergence is in "frames".
+  bool has_cosmetic_masks = false;
 };
 
 /// Plays scenario on two replicas of the game, which render the first rendered_player_count players.
-/// Throws InputError if a renderer does not become ready or a payload is too large.
+/// Throws InputError if a renderer fails or a payload is too large.
 [[nodiscard]] DeterminismResult check_determinism(const Game& game, const Scenario& scenario,
                                                   std::size_t rendered_player_count);
 /// Compares the ticks that both lists hold.

@@ -202,6 +202,7 @@ std::vector<Figure> compute_figures(const Scenario& scenario, const HistorySumma
       {"extra_frames_p50", summary.extra_frames.get_percentile(50)},
       {"extra_frames_p99", summary.extra_frames.get_percentile(99)},
       {"flicker_p99", get_scaled_percentile(summary.flicker_thousandths, 99, 1000)},
+      {"frame_flicker_p99", get_scaled_percentile(summary.frame_flicker_thousandths, 99, 1000)},
       {"return_percent", get_percent(totals.return_count, completed_count)},
       {"overdue_percent", get_percent(totals.overdue_count, totals.overdue_count + completed_count)},
       {"player_handovers_in_30_s_max", totals.handover_burst_max},
@@ -237,6 +238,20 @@ std::vector<Figure> compute_figures(const Scenario& scenario, const HistorySumma
   };
 }
 
+std::vector<GateFailureCount> count_failures_by_limit(const HistorySummary& summary) {
+  std::vector<GateFailureCount> entries = summary.gate_failure_counts;
+  std::ranges::stable_sort(entries, std::greater{}, &GateFailureCount::count);
+  std::vector<GateFailureCount> totals;
+  for (const GateFailureCount& entry : entries) {
+    if (const auto total = std::ranges::find(totals, entry.limit, &GateFailureCount::limit); total != totals.end()) {
+      total->count += entry.count;
+    } else {
+      totals.push_back(entry);
+    }
+  }
+  return totals;
+}
+
 void add_frame_timelines(const HistorySummary& summary, std::map<std::string, std::vector<double>>& timelines) {
   const auto get_mean_ms = [](std::int64_t sum_us, std::uint64_t count) {
     return count == 0 ? 0 : round_decimal(static_cast<double>(sum_us) / static_cast<double>(count) / 1000, 1);
@@ -259,7 +274,8 @@ std::optional<double> Evaluation::get_figure(std::string_view name) const {
 
 Evaluation evaluate_history(const Scenario& scenario, const HistorySummary& summary,
                             std::span<const FaultRecord> faults, std::span<const SiteLoadRecord> site_loads) {
-  Evaluation evaluation{.reason_counts = summary.reason_counts};
+  Evaluation evaluation{.reason_counts = summary.reason_counts,
+                        .gate_failure_counts = count_failures_by_limit(summary)};
   // A rollback comes first, since it explains the other violations.
   check_rollbacks(summary, faults, evaluation.violations);
   evaluation.violations.merge(summary.violations);

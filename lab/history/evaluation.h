@@ -28,6 +28,8 @@ struct Evaluation {
   std::vector<GuardResult> guards;  ///< For the reference link on one machine.
   std::vector<GuardResult> real_conditions_guards;
   std::vector<ReasonCount> reason_counts;
+  /// For each limit, its count in all regions and its most frequent region.
+  std::vector<GateFailureCount> gate_failure_counts;
   FreezeBreakdown freezes;
   LongestGap longest_gap;
   std::map<std::string, Distribution> distributions;

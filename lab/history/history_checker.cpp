@@ -189,8 +189,14 @@ void HistoryChecker::record_handover(std::size_t player_index, const HandoverRec
   if (is_gated_switch) {
     summary_.extra_frames.add(handover.extra_frames);
   }
-  if (is_gated_switch && handover.flicker) {
-    summary_.flicker_thousandths.add(std::llround(round_decimal(std::fmin(*handover.flicker, flicker_max), 3) * 1000));
+  for (const auto& [flicker, histogram] : {std::pair{handover.flicker, &summary_.flicker_thousandths},
+                                           {handover.frame_flicker, &summary_.frame_flicker_thousandths}}) {
+    if (is_gated_switch && flicker) {
+      histogram->add(std::llround(round_decimal(std::fmin(*flicker, flicker_max), 3) * 1000));
+    }
+  }
+  if (!handover.gate_limit.empty()) {
+    summary_.add_gate_failure_count({handover.gate_limit, handover.gate_region, 1});
   }
 }
 

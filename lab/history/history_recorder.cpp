@@ -69,7 +69,7 @@ class TableWriter {
         inputs_(get_path(directory, "inputs", name), "player_id,sequence,kind,payload_hex,created_us,ack_us,ack_tick"),
         handovers_(get_path(directory, "handovers", name),
                    "player_id,kind,source_site_id,destination_site_id,start_us,switch_us,end_us,outcome,reason,"
-                   "matched_frames,flicker,extra_frames"),
+                   "matched_frames,flicker,extra_frames,frame_flicker,gate_limit,gate_region"),
         join_refusals_(get_path(directory, "join_refusals", name), "player_id,time_us"),
         traffic_(get_path(directory, "traffic", name), "player_id,byte_count"),
         blackouts_(get_path(directory, "blackouts", name), "player_id,start_us,end_us") {}
@@ -139,7 +139,8 @@ class TableWriter {
   void write(std::string_view player_id, const HandoverRecord& handover) {
     handovers_.write_row(player_id, get_name(handover.kind), handover.source_site_id, handover.destination_site_id,
                          handover.start_us, handover.switch_us, handover.end_us, get_name(handover.outcome),
-                         handover.reason, handover.matched_frames, handover.flicker, handover.extra_frames);
+                         handover.reason, handover.matched_frames, handover.flicker, handover.extra_frames,
+                         handover.frame_flicker, handover.gate_limit, handover.gate_region);
   }
 
   void write(std::string_view player_id, const JoinRefusalEvent& refusal) {

@@ -80,6 +80,9 @@ class TableReplayer {
         get_columns(reader, "player_id", "kind", "source_site_id", "destination_site_id", "start_us", "switch_us",
                     "end_us", "outcome", "reason", "matched_frames", "flicker");
     const std::optional<std::size_t> extra_frames = reader.find_column("extra_frames");
+    const std::optional<std::size_t> frame_flicker = reader.find_column("frame_flicker");
+    const std::optional<std::size_t> gate_limit = reader.find_column("gate_limit");
+    const std::optional<std::size_t> gate_region = reader.find_column("gate_region");
     while (reader.read_row()) {
       sink_.record_handover(
           get_player_index(reader, player_id),
@@ -87,7 +90,9 @@ class TableReplayer {
            std::string(reader.get_text(destination)), get_time_us(reader, start_us), find_time_us(reader, switch_us),
            get_time_us(reader, end_us), get_enum<AttemptOutcome>(reader, outcome, attempt_outcome_names),
            std::string(reader.get_text(reason)), reader.find_number<std::uint32_t>(matched).value_or(0),
-           reader.find_number<double>(flicker), reader.find_number<std::uint32_t>(extra_frames).value_or(0)});
+           reader.find_number<double>(flicker), reader.find_number<std::uint32_t>(extra_frames).value_or(0),
+           reader.find_number<double>(frame_flicker), std::string(gate_limit ? reader.get_text(*gate_limit) : ""),
+           std::string(gate_region ? reader.get_text(*gate_region) : "")});
     }
   }
 

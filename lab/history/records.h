@@ -44,6 +44,10 @@ struct HandoverRecord {
   std::uint32_t matched_frames = 0;
   std::optional<double> flicker;
   std::uint32_t extra_frames = 0;
+  std::optional<double> frame_flicker;
+  /// Both are empty unless the attempt has a GateFailure.
+  std::string gate_limit;
+  std::string gate_region;
 };
 
 struct FaultRecord {

@@ -110,6 +110,10 @@ ReportJson format_evaluation_json(const Evaluation& evaluation) {
   for (const ReasonCount& entry : evaluation.reason_counts) {
     report["attempts"][get_name(entry.kind)][get_name(entry.outcome)][entry.reason] = entry.count;
   }
+  report["gate_failures"] = ReportJson::object();
+  for (const GateFailureCount& entry : evaluation.gate_failure_counts) {
+    report["gate_failures"][entry.limit] = {{"count", entry.count}, {"most_frequent_region", entry.region}};
+  }
   for (const auto& [name, distribution] : evaluation.distributions) {
     report["distributions"][name] = format_distribution(distribution);
   }
@@ -146,6 +150,7 @@ std::string format_figures_text(const Evaluation& evaluation) {
                       "nearest_site_change_count", "handovers_per_site_change", "sibling_handover_count");
   text += format_line("Overlap", "p50 {} ms, p99 {} ms; extra frames p50 {}, p99 {}", "overlap_p50_ms",
                       "overlap_p99_ms", "extra_frames_p50", "extra_frames_p99");
+  text += format_line("Flicker", "p99 {}, and {} with the masked effects", "flicker_p99", "frame_flicker_p99");
   text += format_line("Recoveries", "{}, p99 {} ms, max {} ms; {} gaps in outages", "recovery_count", "recovery_p99_ms",
                       "recovery_max_ms", "outage_gap_count");
   text += format_line("Players", "{} frames, {} taps, join p99 {} ms, {} join refusals", "frames_displayed",
@@ -153,6 +158,11 @@ std::string format_figures_text(const Evaluation& evaluation) {
   for (const ReasonCount& entry : evaluation.reason_counts) {
     text += fmt::format("{:<17}{} {} {}: {}\n", &entry == evaluation.reason_counts.data() ? "Attempts" : "",
                         get_name(entry.kind), get_name(entry.outcome), entry.reason, entry.count);
+  }
+  for (const GateFailureCount& entry : evaluation.gate_failure_counts) {
+    text += fmt::format("{:<17}{}: {}, most often in region {}\n",
+                        &entry == evaluation.gate_failure_counts.data() ? "Gate failures" : "", entry.limit,
+                        entry.count, entry.region);
   }
   return text + format_guards_text(evaluation);
 }

@@ -4,15 +4,29 @@
 #include <tuple>
 
 namespace twinrender {
+namespace {
 
-void HistorySummary::add_reason_count(const ReasonCount& addition) {
-  const auto get_key = [](const ReasonCount& entry) { return std::tie(entry.kind, entry.outcome, entry.reason); };
-  const auto entry = std::ranges::lower_bound(reason_counts, get_key(addition), std::less{}, get_key);
-  if (entry != reason_counts.end() && get_key(*entry) == get_key(addition)) {
+/// counts is sorted by get_key.
+template <typename Count>
+void add_count(std::vector<Count>& counts, const Count& addition, const auto& get_key) {
+  const auto entry = std::ranges::lower_bound(counts, get_key(addition), std::less{}, get_key);
+  if (entry != counts.end() && get_key(*entry) == get_key(addition)) {
     entry->count += addition.count;
   } else {
-    reason_counts.insert(entry, addition);
+    counts.insert(entry, addition);
   }
+}
+
+}  // namespace
+
+void HistorySummary::add_reason_count(const ReasonCount& addition) {
+  add_count(reason_counts, addition,
+            [](const ReasonCount& entry) { return std::tie(entry.kind, entry.outcome, entry.reason); });
+}
+
+void HistorySummary::add_gate_failure_count(const GateFailureCount& addition) {
+  add_count(gate_failure_counts, addition,
+            [](const GateFailureCount& entry) { return std::tie(entry.limit, entry.region); });
 }
 
 void HistorySummary::merge(HistorySummary other) {
@@ -30,6 +44,10 @@ void HistorySummary::merge(HistorySummary other) {
   measured_late_decode_count += other.measured_late_decode_count;
   for (const ReasonCount& addition : other.reason_counts) {
     add_reason_count(addition);
+  }
+  frame_flicker_thousandths.merge(other.frame_flicker_thousandths);
+  for (const GateFailureCount& addition : other.gate_failure_counts) {
+    add_gate_failure_count(addition);
   }
   seconds.resize(std::max(seconds.size(), other.seconds.size()));
   for (std::size_t index = 0; index < other.seconds.size(); ++index) {

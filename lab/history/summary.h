@@ -96,6 +96,14 @@ struct ReasonCount {
   static void visit_fields(auto& self, auto& visit) { visit(self.kind, self.outcome, self.reason, self.count); }
 };
 
+struct GateFailureCount {
+  std::string limit;
+  std::string region;
+  std::uint64_t count = 0;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.limit, self.region, self.count); }
+};
+
 /// Measurements of the load generator itself, which fills them in.
 struct LoadGeneratorStatistics {
   static constexpr Duration lag_resolution = 10us;
@@ -133,8 +141,11 @@ struct HistorySummary {
   std::uint64_t measured_decode_count = 0;
   std::uint64_t measured_late_decode_count = 0;
   std::uint64_t verified_frame_count = 0;
+  Histogram frame_flicker_thousandths;
+  std::vector<GateFailureCount> gate_failure_counts;  ///< Sorted by limit and region.
 
   void add_reason_count(const ReasonCount& addition);
+  void add_gate_failure_count(const GateFailureCount& addition);
   /// Adds the summary of other players of the same scenario.
   void merge(HistorySummary other);
   [[nodiscard]] auto get_histograms() {
@@ -155,6 +166,10 @@ struct HistorySummary {
     for (auto& player : self.players) {
       visit(player.late_decode_gaps, player.blackouts, player.received_byte_count);
     }
+  }
+  /// The fields that end a file of format version 4.
+  static void visit_version_4_fields(auto& self, auto& visit) {
+    visit(self.frame_flicker_thousandths, self.gate_failure_counts);
   }
 };
 

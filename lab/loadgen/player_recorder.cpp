@@ -69,7 +69,12 @@ void PlayerRecorder::record_attempt(const AttemptFinished& attempt) {
                         .reason = std::string(get_name(summary.reason)),
                         .matched_frames = summary.matched_frame_count,
                         .flicker = summary.flicker,
-                        .extra_frames = summary.extra_frame_count};
+                        .extra_frames = summary.extra_frame_count,
+                        .frame_flicker = summary.frame_flicker};
+  if (summary.gate_failure) {
+    record.gate_limit = get_name(summary.gate_failure->limit);
+    record.gate_region = format_region(summary.gate_failure->region);
+  }
   if (summary.switched_after) {
     record.switch_us = to_scenario_us(attempt.start_time + *summary.switched_after);
   }

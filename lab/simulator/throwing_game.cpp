@@ -33,6 +33,7 @@ class ThrowingRenderer final : public Decorator<Renderer> {
   void advance(const Scene& scene) override { begin_call(GameCall::advance).advance(scene); }
   void prefetch() const override { begin_call(GameCall::prefetch).prefetch(); }
   void render(const Scene& scene, MutableByteView frame) override { begin_call(GameCall::render).render(scene, frame); }
+  bool write_cosmetic_mask(MutableByteView mask) override { return get_target().write_cosmetic_mask(mask); }
 };
 
 class ThrowingEncoder final : public Decorator<StreamEncoder> {

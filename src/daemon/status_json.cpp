@@ -69,6 +69,27 @@ void from_json(const nlohmann::json& json, Address& address) {
   address = parse_numeric_address(json.get<std::string>());
 }
 
+void to_json(nlohmann::json& json, const GateFailure& failure) {
+  const FrameRegion& region = failure.region;
+  json = {{"limit", get_name(failure.limit)},
+          {"threshold", failure.threshold},
+          {"value", failure.value},
+          {"left", region.left},
+          {"top", region.top},
+          {"width", region.width},
+          {"height", region.height}};
+}
+
+void from_json(const nlohmann::json& json, GateFailure& failure) {
+  failure.limit = parse_enum<GateLimit>(gate_limit_names, json.at("limit"));
+  failure.threshold = parse_score(json.at("threshold"));
+  failure.value = parse_score(json.at("value"));
+  read_field(json, "left", failure.region.left);
+  read_field(json, "top", failure.region.top);
+  read_field(json, "width", failure.region.width);
+  read_field(json, "height", failure.region.height);
+}
+
 void to_json(nlohmann::json& json, const ReportedAttempt& attempt) {
   const AttemptSummary& summary = attempt.summary;
   json = {{"session_id", attempt.session_id},
@@ -87,6 +108,8 @@ void to_json(nlohmann::json& json, const ReportedAttempt& attempt) {
           {"window_ssim_min", summary.window_ssim_min},
           {"mean_luma_difference", summary.mean_luma_difference},
           {"flicker", summary.flicker},
+          {"frame_flicker", summary.frame_flicker},
+          {"gate_failure", summary.gate_failure},
           {"freeze", summary.freeze},
           {"divergent_tick", summary.divergent_tick}};
   if (attempt.unix_us != 0) {
@@ -113,6 +136,8 @@ void from_json(const nlohmann::json& json, ReportedAttempt& attempt) {
   summary.window_ssim_min = parse_score(json.at("window_ssim_min"));
   summary.mean_luma_difference = parse_score(json.at("mean_luma_difference"));
   read_field(json, "flicker", summary.flicker);
+  read_field(json, "frame_flicker", summary.frame_flicker);
+  read_field(json, "gate_failure", summary.gate_failure);
   read_field(json, "freeze", summary.freeze);
   read_field(json, "divergent_tick", summary.divergent_tick);
 }

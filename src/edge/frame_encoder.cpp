@@ -29,11 +29,14 @@ FrameNeeds FrameEncoder::get_frame_needs(Tick tick) const {
 MutableByteView FrameEncoder::encode_payload(FrameHeader header, const StreamStatus& status,
                                              const RenderedFrame& frame) {
   const bool is_lossless = context_.codec->is_lossless();
-  Bytes signature;
   if (is_lossless && should_send_checksum_ && !frame.pixels.empty()) {
     header.pixel_checksum = compute_pixel_checksum(frame.pixels);
-  } else if (!is_lossless && frame.is_compared) {
-    signature = compute_signature(context_.game.get_profile().frame_format, frame.pixels);
+  }
+  Bytes signature;
+  if (frame.is_compared) {
+    const FrameFormat& format = context_.game.get_profile().frame_format;
+    const CosmeticMask mask = CosmeticMask::create_from_pixels(format, frame.cosmetic_mask);
+    signature = is_lossless ? encode_mask_signature(mask) : compute_signature(format, frame.pixels, mask);
   }
   // A blackout drops updates and frames alike, and waiting for the client to report the loss would take a round trip.
   // On a clean link, one absent update is more likely late, and an older reference enlarges the frame.

@@ -38,8 +38,9 @@ RenderWorker::RenderWorker(const EdgeSettings& settings, const Game& game, const
                .view = exchange.get_view()},
       // Admission bounds the number of records.
       new_records_(std::numeric_limits<std::size_t>::max()) {
-  const std::size_t payload_size_max = get_frame_prefix_size_max(get_signature_size(game.get_profile().frame_format)) +
-                                       context_.codec->get_encoded_size_max();
+  const std::size_t payload_size_max =
+      get_frame_prefix_size_max(get_signature_size_max(game.get_profile().frame_format)) +
+      context_.codec->get_encoded_size_max();
   if (payload_size_max > frame_payload_size_max) {
     throw InputError(fmt::format("the codec's frames take up to {} bytes, but the transport carries at most {}",
                                  payload_size_max, frame_payload_size_max));

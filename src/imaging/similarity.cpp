@@ -35,14 +35,18 @@ std::vector<std::int32_t> sum_blocks(ByteView source, ByteView twin, std::size_t
   return block_sums;
 }
 
-/// Returns the largest absolute difference of block means, or 0 for empty planes.
+/// Returns the largest absolute difference of block means, or 0 for empty planes. A block covers 4x4 px in each plane.
 template <std::size_t BlockSize>
-float find_difference_max(const std::vector<std::int32_t>& difference_sums) {
+LocatedScore find_difference_max(const FrameFormat& format, const std::vector<std::int32_t>& difference_sums) {
   std::int32_t result = 0;
   for (const std::int32_t sum : difference_sums) {
     result = std::max(result, std::abs(sum));
   }
-  return static_cast<float>(result) / (BlockSize * BlockSize);
+  const std::size_t index = std::ranges::find(difference_sums, result, [](std::int32_t sum) { return std::abs(sum); }) -
+                            difference_sums.begin();
+  const std::size_t block_count = format.get_luma_size() / (luma_block_size * luma_block_size);
+  return {static_cast<float>(result) / (BlockSize * BlockSize),
+          get_block_region(format, luma_block_size, index % block_count)};
 }
 
 template <std::size_t BlockSize>
@@ -51,7 +55,8 @@ std::vector<std::int32_t> sum_differences(ByteView source, ByteView twin, std::s
 }
 
 /// Returns the lowest SSIM of the windows of 2x2 blocks. All sums are exact in 32 bits.
-float find_ssim_min(ByteView source, ByteView twin, std::size_t width, const std::vector<std::int32_t>& differences) {
+LocatedScore find_ssim_min(ByteView source, ByteView twin, std::size_t width,
+                           const std::vector<std::int32_t>& differences) {
   constexpr int count = 4 * luma_block_size * luma_block_size;
   constexpr float c1 = 2.55F * 2.55F * count * count;
   constexpr float c2 = 7.65F * 7.65F * count * count;
@@ -63,9 +68,9 @@ float find_ssim_min(ByteView source, ByteView twin, std::size_t width, const std
       [](std::int16_t first, std::int16_t second) -> std::uint16_t { return (first - second) * (first - second); });
 
   const std::size_t stride = width / luma_block_size;
-  std::vector<float> column_minima(stride - 1, 1);
+  std::vector<float> ssims(totals.size() - stride, 1);
   for (std::size_t start = 0; start + stride < totals.size(); start += stride) {
-    for (std::size_t column = 0; column < column_minima.size(); ++column) {
+    for (std::size_t column = 0; column < stride - 1; ++column) {
       const std::size_t index = start + column;
       const auto sum_window = [index, stride](const std::vector<std::int32_t>& sums) {
         return sums[index] + sums[index + 1] + sums[index + stride] + sums[index + stride + 1];
@@ -79,11 +84,12 @@ float find_ssim_min(ByteView source, ByteView twin, std::size_t width, const std
       const std::int32_t error_variance = count * sum_window(squared_errors) - squared_bias;
       const float luminance = 2 * mean_product + c1;
       const float structure = 2 * covariance + c2;
-      const float ssim = luminance * structure / ((luminance + squared_bias) * (structure + error_variance));
-      column_minima[column] = std::min(column_minima[column], ssim);
+      ssims[index] = luminance * structure / ((luminance + squared_bias) * (structure + error_variance));
     }
   }
-  return std::ranges::min(column_minima);
+  const std::size_t index = std::ranges::min_element(ssims) - ssims.begin();
+  return {ssims[index], create_region(index % stride * luma_block_size, index / stride * luma_block_size,
+                                      2 * luma_block_size, 2 * luma_block_size)};
 }
 
 /// Weights each pixel by its opacity, so that transparent pixels do not dilute the mean.
@@ -106,20 +112,33 @@ bool SimilarityScores::meets_thresholds(const SimilarityThresholds& thresholds) 
          window_ssim_min >= thresholds.window_ssim_min;
 }
 
-SimilarityScores compare_frames(const FrameFormat& format, ByteView source, ByteView twin) {
+SimilarityScores compare_frames(const FrameFormat& format, ByteView source, ByteView twin, const CosmeticMask& mask) {
+  // With the twin's pixels in the masked cells, a window that overlaps the mask still compares its other pixels.
+  Bytes patched_source;
+  Bytes visible_opacity;
+  if (mask.is_supplied()) {
+    patched_source.assign(source.begin(), source.end());
+    mask.copy_masked_pixels(twin, patched_source);
+    source = patched_source;
+    visible_opacity = mask.compute_visible_opacity(source);
+  }
   const ByteView source_luma = source.first(format.get_luma_size());
   const ByteView source_alpha = get_alpha_plane(format, source);
   const auto luma = sum_differences<luma_block_size>(source_luma, twin, format.width);
   const auto alpha = sum_differences<luma_block_size>(source_alpha, get_alpha_plane(format, twin), format.width);
   const auto chroma = sum_differences<chroma_block_size>(get_chroma_planes(format, source),
                                                          get_chroma_planes(format, twin), format.width / 2);
+  const ByteView weights = mask.is_supplied() ? visible_opacity : source_alpha;
   const float mean_difference =
-      format.has_alpha
-          ? compute_visible_mean_difference(source, twin, source_alpha)
+      !weights.empty()
+          ? compute_visible_mean_difference(source, twin, weights)
           : static_cast<float>(std::accumulate(luma.begin(), luma.end(), std::int64_t{0})) / source_luma.size();
-  return {std::abs(mean_difference),
-          std::max(find_difference_max<luma_block_size>(luma), find_difference_max<luma_block_size>(alpha)),
-          find_difference_max<chroma_block_size>(chroma), find_ssim_min(source_luma, twin, format.width, luma)};
+  const LocatedScore worst_luma = select_greater(find_difference_max<luma_block_size>(format, luma),
+                                                 find_difference_max<luma_block_size>(format, alpha));
+  const LocatedScore worst_chroma = find_difference_max<chroma_block_size>(format, chroma);
+  const LocatedScore worst_ssim = find_ssim_min(source_luma, twin, format.width, luma);
+  return {std::abs(mean_difference), worst_luma.value, worst_chroma.value,
+          worst_ssim.value,          std::nullopt,     {worst_luma.region, worst_chroma.region, worst_ssim.region}};
 }
 
 }  // namespace twinrender

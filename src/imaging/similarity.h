@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "twinrender/types.h"
+#include "imaging/cosmetic_mask.h"
 
 namespace twinrender {
 
@@ -14,6 +14,13 @@ struct SimilarityThresholds {
   float window_ssim_min = 0.95F;          ///< Of 8x8 px windows at stride 4.
 };
 
+/// Where each local score has its worst value.
+struct ScoreRegions {
+  FrameRegion luma;
+  FrameRegion chroma;
+  FrameRegion structure;  ///< Of the SSIM or the detail ratio.
+};
+
 struct SimilarityScores {
   float mean_luma_difference = 0;
   float block_luma_difference_max = 0;
@@ -21,10 +28,13 @@ struct SimilarityScores {
   float window_ssim_min = 1;
   /// Set if signatures were compared. The blocks are then their cells, and window_ssim_min is NaN.
   std::optional<float> detail_ratio_max;
+  ScoreRegions regions;
 
   [[nodiscard]] bool meets_thresholds(const SimilarityThresholds& thresholds) const;
 };
 
-[[nodiscard]] SimilarityScores compare_frames(const FrameFormat& format, ByteView source, ByteView twin);
+/// Differences within mask do not count.
+[[nodiscard]] SimilarityScores compare_frames(const FrameFormat& format, ByteView source, ByteView twin,
+                                              const CosmeticMask& mask = {});
 
 }  // namespace twinrender

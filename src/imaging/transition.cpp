@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "imaging/plane_sums.h"
 #include "imaging/planes.h"
@@ -35,6 +36,12 @@ std::vector<float> subtract_means(std::vector<float> minuend, const std::vector<
   return minuend;
 }
 
+/// Returns the mean opacity from 0 to 1, but never 0.
+float compute_coverage(ByteView alpha) {
+  const std::uint64_t sum = std::accumulate(alpha.begin(), alpha.end(), std::uint64_t{1});
+  return alpha.empty() ? 1 : static_cast<float>(sum) / static_cast<float>(opaque * alpha.size());
+}
+
 /// Returns how far the means within radius blocks of block_index can all rise, or else fall.
 float get_headroom(const std::vector<float>& means, std::size_t column_count, std::size_t block_index,
                    std::size_t radius, bool should_rise) {
@@ -53,10 +60,17 @@ float get_headroom(const std::vector<float>& means, std::size_t column_count, st
 }  // namespace
 
 Transition::Transition(const FrameFormat& format, ByteView source, ByteView twin, bool should_blend,
-                       float block_offset_max, std::span<const ByteView> later_frames, std::size_t motion_radius)
+                       float block_offset_max, std::span<const ByteView> later_frames, std::size_t motion_radius,
+                       const CosmeticMask& mask)
     : format_(format), blend_tick_count_(should_blend ? blend_tick_count : 0) {
-  fit_correction(source, twin);
   const ByteView alpha = get_alpha_plane(format, twin);
+  if (mask.is_supplied()) {
+    fit_correction(source, twin, exclude_masked_blocks(mask, twin));
+    frame_area_.coverage = compute_coverage(alpha);
+  } else {
+    fit_correction(source, twin, alpha);
+    frame_area_ = unmasked_area_;
+  }
   const BlockMeans twin_means = compute_block_means(format, twin, alpha);
   pair_residual_ = subtract_means(compute_block_means(format, source, alpha), twin_means);
   residuals_.fill(pair_residual_);
@@ -67,6 +81,30 @@ Transition::Transition(const FrameFormat& format, ByteView source, ByteView twin
   Bytes corrected(twin.begin(), twin.begin() + format.get_luma_size());
   blend(0, corrected);
   pair_correction_ = subtract_means(compute_block_means(format, corrected, alpha), twin_means);
+}
+
+Transition::Transition(const FrameFormat& format, float luma_offset)
+    : format_(format),
+      blend_tick_count_(blend_tick_count),
+      offset_(luma_offset),
+      pair_residual_(format.get_luma_size() / (block_size * block_size), luma_offset),
+      pair_correction_(pair_residual_) {
+  residuals_.fill(pair_residual_);
+}
+
+Bytes Transition::exclude_masked_blocks(const CosmeticMask& mask, ByteView twin) {
+  std::vector<bool>& is_excluded = unmasked_area_.is_excluded;
+  for (std::size_t index = 0; index < format_.get_luma_size() / (block_size * block_size); ++index) {
+    is_excluded.push_back(mask.intersects_region(get_block_region(format_, block_size, index)));
+  }
+  Bytes weights = mask.compute_visible_opacity(twin);
+  for (std::size_t index = 0; index < is_excluded.size(); ++index) {
+    const FrameRegion block = get_block_region(format_, block_size, index);
+    for (std::size_t row = block.top; is_excluded[index] && row < block.top + block_size; ++row) {
+      std::fill_n(&weights[row * format_.width + block.left], block_size, 0);
+    }
+  }
+  return weights;
 }
 
 void Transition::choose_block_offsets(ByteView twin, std::span<const ByteView> later_frames, float block_offset_max,
@@ -83,6 +121,7 @@ void Transition::choose_block_offsets(ByteView twin, std::span<const ByteView> l
   }
   for (std::size_t index = 0; index < block_offsets_.size(); ++index) {
     float& offset = block_offsets_[index];
+    offset = unmasked_area_.contains_block(index) ? offset : 0;
     const auto get_headroom_within = [&](std::size_t radius) {
       return get_headroom(offset > 0 ? maxima : minima, format_.width / block_size, index, radius, offset > 0);
     };
@@ -94,10 +133,10 @@ void Transition::choose_block_offsets(ByteView twin, std::span<const ByteView> l
   }
 }
 
-/// Fits source - twin = gain_ * twin + offset_ by least squares, weighted by opacity.
-void Transition::fit_correction(ByteView source, ByteView twin) {
+/// Fits source - twin = gain_ * twin + offset_ by least squares. Empty weights are uniform.
+void Transition::fit_correction(ByteView source, ByteView twin, ByteView weights) {
   const auto [weight_sum, twin_sum, residual_sum, square_sum, product_sum] =
-      sum_moments(source.first(format_.get_luma_size()), twin, get_alpha_plane(format_, twin));
+      sum_moments(source.first(format_.get_luma_size()), twin, weights);
   const double count = std::max<std::int64_t>(weight_sum, 1);
   const double twin_mean = twin_sum / count;
   const double residual_mean = residual_sum / count;
@@ -105,7 +144,7 @@ void Transition::fit_correction(ByteView source, ByteView twin) {
   // A flat frame determines no gain. The clamp keeps blend() within 32 bits for unrelated frames.
   gain_ = variance < 1 ? 0 : std::clamp((product_sum / count - twin_mean * residual_mean) / variance, -1.0, 1.0);
   offset_ = residual_mean - gain_ * twin_mean;
-  coverage_ = count / (opaque * format_.get_luma_size());
+  unmasked_area_.coverage = count / (opaque * format_.get_luma_size());
 }
 
 /// Without the ordered dither, every pixel would step by one level on the same tick.
@@ -118,9 +157,9 @@ void Transition::blend(Tick ticks_after, MutableByteView frame) const {
     }
     return matrix;
   }();
-  const float weight = get_weight(ticks_after);
-  std::vector<std::int32_t> scales(format_.width, static_cast<int>(std::lround((1 + weight * gain_) * one)));
-  std::vector<std::int32_t> biases(format_.width, static_cast<int>(weight * offset_ * one));
+  const LumaCorrection correction = get_luma_correction(ticks_after);
+  std::vector<std::int32_t> scales(format_.width, static_cast<int>(std::lround(correction.gain * one)));
+  std::vector<std::int32_t> biases(format_.width, static_cast<int>(correction.offset * one));
   const BlockMeans means = block_offsets_.empty() ? BlockMeans{} : compute_block_means(format_, frame, {});
   std::size_t block_index = 0;
   for (std::size_t row = 0; row < format_.height; ++row) {
@@ -144,18 +183,30 @@ float Transition::get_weight(Tick ticks_after, float block_offset) const {
   return std::max(0.0F, 1 - static_cast<float>(ticks_after) / tick_count);
 }
 
-float Transition::measure_flicker(const BlockMeans& earlier, const BlockMeans& later) const {
-  float change_max = 0;
-  float change_sum = 0;
-  for (std::size_t index = 0; index < later.size(); ++index) {
-    change_max = std::max(change_max, std::abs(later[index] - earlier[index]));
-    change_sum += later[index] - earlier[index];
-  }
-  return std::max(change_max / block_flicker_limit,
-                  std::abs(change_sum) / (later.size() * coverage_) / frame_flicker_limit);
+LumaCorrection Transition::get_luma_correction(Tick ticks_after) const {
+  const float weight = get_weight(ticks_after);
+  return {1 + weight * gain_, weight * offset_};
 }
 
-float Transition::predict_flicker() const {
+LocatedScore Transition::measure_flicker(const MeasuredArea& area, const BlockMeans& earlier,
+                                         const BlockMeans& later) const {
+  float change_max = 0;
+  std::size_t worst_index = 0;
+  float change_sum = 0;
+  for (std::size_t index = 0; index < later.size(); ++index) {
+    const float change = area.contains_block(index) ? later[index] - earlier[index] : 0;
+    if (std::abs(change) > change_max) {
+      change_max = std::abs(change);
+      worst_index = index;
+    }
+    change_sum += change;
+  }
+  return select_greater(
+      {change_max / block_flicker_limit, get_block_region(format_, block_size, worst_index)},
+      {std::abs(change_sum) / (later.size() * area.coverage) / frame_flicker_limit, get_frame_region(format_)});
+}
+
+LocatedScore Transition::locate_predicted_flicker() const {
   const auto predict_residual = [this](Tick ticks_after) {
     BlockMeans residual = pair_correction_;
     for (std::size_t index = 0; index < residual.size(); ++index) {
@@ -164,9 +215,11 @@ float Transition::predict_flicker() const {
     return residual;
   };
   // The decay is linear, so the maximum lies in the first or last window that spans the switch, or in any later one.
-  return std::max({measure_flicker(pair_residual_, predict_residual(1)),
-                   measure_flicker(pair_residual_, predict_residual(flicker_window_tick_count)),
-                   measure_flicker(predict_residual(1), predict_residual(1 + flicker_window_tick_count))});
+  return std::ranges::max(
+      {measure_flicker(unmasked_area_, pair_residual_, predict_residual(1)),
+       measure_flicker(unmasked_area_, pair_residual_, predict_residual(flicker_window_tick_count)),
+       measure_flicker(unmasked_area_, predict_residual(1), predict_residual(1 + flicker_window_tick_count))},
+      {}, &LocatedScore::value);
 }
 
 void Transition::apply(Tick ticks_after, MutableByteView frame) {
@@ -181,7 +234,8 @@ void Transition::apply(Tick ticks_after, MutableByteView frame) {
     residuals_[tick % residuals_.size()] = residuals_[(tick - 1) % residuals_.size()];
   }
   BlockMeans& oldest = residuals_[ticks_after % residuals_.size()];
-  flicker_ = std::max(flicker_, measure_flicker(oldest, residual));
+  flicker_ = std::max(flicker_, measure_flicker(unmasked_area_, oldest, residual).value);
+  frame_flicker_ = std::max(frame_flicker_, measure_flicker(frame_area_, oldest, residual).value);
   oldest = std::move(residual);
   last_ticks_after_ = ticks_after;
   is_finished_ = is_final_tick(ticks_after);

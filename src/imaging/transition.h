@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "twinrender/types.h"
+#include "imaging/cosmetic_mask.h"
 
 namespace twinrender {
 
@@ -15,6 +15,12 @@ inline constexpr float lossy_predicted_flicker_max = 0.8F;
 /// In 8x8 px blocks, how far a white or black object is assumed to move during a blend.
 inline constexpr std::size_t motion_radius_max = 5;
 
+/// The displayed luma is gain * luma + offset, in 8-bit levels.
+struct LumaCorrection {
+  float gain = 1;
+  float offset = 0;
+};
+
 /// The display of the ticks after a switch. It decays a fitted gain and offset and measures the flicker shown.
 class Transition {
  public:
@@ -22,12 +28,18 @@ class Transition {
   /// the switch is a hard cut, which is only measured. With a block_offset_max above 0, the blend instead decays the
   /// difference of each 8x8 px block, up to that many levels, and takes longer for a large one. No offset exceeds
   /// what later_frames, the twin's decoded frames after the pair, can display, or a share of what the blocks within
-  /// motion_radius can.
+  /// motion_radius can. The blocks that intersect mask get no offset, and count only in get_frame_flicker().
   Transition(const FrameFormat& format, ByteView source, ByteView twin, bool should_blend, float block_offset_max = 0,
-             std::span<const ByteView> later_frames = {}, std::size_t motion_radius = motion_radius_max);
+             std::span<const ByteView> later_frames = {}, std::size_t motion_radius = motion_radius_max,
+             const CosmeticMask& mask = {});
+  /// For a client without pixels. It decays luma_offset, the source's mean luma minus the twin's.
+  Transition(const FrameFormat& format, float luma_offset);
 
   /// Returns the flicker that the transition will show if the scene stands still.
-  [[nodiscard]] float predict_flicker() const;
+  [[nodiscard]] float predict_flicker() const { return locate_predicted_flicker().value; }
+  [[nodiscard]] LocatedScore locate_predicted_flicker() const;
+  /// Returns the part of blend() that is common to all blocks.
+  [[nodiscard]] LumaCorrection get_luma_correction(api::Tick ticks_after) const;
   /// Turns the twin's frame, ticks_after >= 1 ticks after the pair, into the displayed frame.
   void apply(api::Tick ticks_after, MutableByteView frame);
   /// The same without measuring flicker. It may run during apply() on another thread.
@@ -38,27 +50,42 @@ class Transition {
   [[nodiscard]] bool is_finished() const { return is_finished_; }
   /// Returns the largest flicker of the frames so far. Above 1 is visible.
   [[nodiscard]] float get_flicker() const { return flicker_; }
+  /// The same with the masked blocks.
+  [[nodiscard]] float get_frame_flicker() const { return frame_flicker_; }
 
  private:
   /// One value per 8x8 px block, in luma levels, weighted by opacity.
   using BlockMeans = std::vector<float>;
+
+  /// The blocks in which flicker is measured.
+  struct MeasuredArea {
+    std::vector<bool> is_excluded;  ///< Empty for none.
+    /// The sum of its pixels' opacity in the twin's frame of the pair, divided by that of an opaque frame.
+    float coverage = 1;
+
+    [[nodiscard]] bool contains_block(std::size_t index) const { return is_excluded.empty() || !is_excluded[index]; }
+  };
 
   /// Flicker is the change of displayed luma minus twin luma within this many ticks.
   static constexpr api::Tick flicker_window_tick_count = 3;
 
   void choose_block_offsets(ByteView twin, std::span<const ByteView> later_frames, float block_offset_max,
                             std::size_t motion_radius);
-  void fit_correction(ByteView source, ByteView twin);
+  /// Returns the weight of each pixel in fit_correction().
+  [[nodiscard]] Bytes exclude_masked_blocks(const CosmeticMask& mask, ByteView twin);
+  void fit_correction(ByteView source, ByteView twin, ByteView weights);
   /// Returns the remaining share of the fit, or of block_offset.
   [[nodiscard]] float get_weight(api::Tick ticks_after, float block_offset = 0) const;
-  [[nodiscard]] float measure_flicker(const BlockMeans& earlier, const BlockMeans& later) const;
+  [[nodiscard]] LocatedScore measure_flicker(const MeasuredArea& area, const BlockMeans& earlier,
+                                             const BlockMeans& later) const;
 
   FrameFormat format_;
   api::Tick blend_tick_count_;
   api::Tick tail_tick_count_ = 0;  ///< Of the largest block offset's decay.
   float gain_ = 0;
   float offset_ = 0;
-  float coverage_ = 1;        ///< Mean opacity of the twin's frame of the pair.
+  MeasuredArea unmasked_area_;
+  MeasuredArea frame_area_;
   BlockMeans block_offsets_;  ///< May be empty.
   BlockMeans pair_residual_;
   BlockMeans pair_correction_;
@@ -66,6 +93,7 @@ class Transition {
   std::array<BlockMeans, flicker_window_tick_count> residuals_;
   api::Tick last_ticks_after_ = 0;
   float flicker_ = 0;
+  float frame_flicker_ = 0;
   bool is_finished_ = false;
 };
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "protocol/gate_failure.h"
 #include "protocol/time.h"
 
 namespace twinrender {
@@ -88,13 +89,6 @@ inline constexpr std::array<std::string_view, 28> attempt_reason_names{"closer_s
                                                                        "source_slow",
                                                                        "join_rejected"};
 
-/// Returns "unknown" for a value outside names, which a peer may send.
-template <typename Enum, std::size_t count>
-constexpr std::string_view get_enum_name(const std::array<std::string_view, count>& names, Enum value) {
-  const auto index = static_cast<std::size_t>(value);
-  return index < count ? names[index] : "unknown";
-}
-
 constexpr std::string_view get_name(AttemptKind value) {
   return get_enum_name(attempt_kind_names, value);
 }
@@ -135,16 +129,19 @@ struct AttemptSummary {
   /// Scores of the last compared pair.
   float window_ssim_min = 0;
   float mean_luma_difference = 0;
-  std::optional<float> flicker;
+  std::optional<float> flicker;  ///< Outside the masks.
   /// The longest freeze from the request until 1 s after the switch, or until the cancellation.
   Duration freeze{};
   std::optional<Tick> divergent_tick;  ///< The first tick with unequal state hashes.
+  std::optional<float> frame_flicker;  ///< Of the whole frame.
+  /// Only with similarity_below_threshold. It is absent if the pairs matched, but not consecutively.
+  std::optional<GateFailure> gate_failure;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.kind, self.outcome, self.reason, self.epoch, self.source_site_id, self.destination_site_id,
           self.admitted_after, self.first_frame_after, self.switched_after, self.ended_after, self.matched_frame_count,
           self.extra_frame_count, self.window_ssim_min, self.mean_luma_difference, self.flicker, self.freeze,
-          self.divergent_tick);
+          self.divergent_tick, self.frame_flicker, self.gate_failure);
   }
 };
 

@@ -12,6 +12,8 @@ struct twinrender_client {
   /// Only twinrender_client_get_frame() may call twinrender_settings::decode_frame.
   bool should_decode_in_get_frame;
   ThreadedClient connection;
+  /// Of the last handover that the application has polled. The connection's lock guards it.
+  std::optional<GateFailure> gate_failure;
 };
 
 namespace {
@@ -342,8 +344,23 @@ twinrender_result twinrender_client_poll_event(twinrender_client* client, twinre
     const std::optional<ClientEvent> client_event = core.poll_event();
     if (client_event) {
       *event = convert_event(*client_event);
+      if (event->type == TWINRENDER_EVENT_HANDOVER_FINISHED) {
+        client->gate_failure = std::get<AttemptFinished>(*client_event).summary.gate_failure;
+      }
     }
     return client_event ? TWINRENDER_OK : TWINRENDER_EMPTY;
+  });
+}
+
+twinrender_result twinrender_client_get_gate_failure(twinrender_client* client, twinrender_gate_failure* failure) {
+  return call_client(client, failure != nullptr, [&](Client& /*core*/, TimePoint /*now*/) {
+    if (!client->gate_failure) {
+      return TWINRENDER_EMPTY;
+    }
+    const auto& [limit, threshold, value, region] = *client->gate_failure;
+    *failure = {{}, threshold, value, region.left, region.top, region.width, region.height};
+    copy_text(get_name(limit), failure->limit);
+    return TWINRENDER_OK;
   });
 }
 

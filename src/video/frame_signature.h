@@ -1,13 +1,14 @@
-// The similarity gate for lossy streams. Both edges summarize a frame before they encode it, so the comparison does
-// not depend on the codec or its bitrate. See journal/lossy-gate.md.
+// What an edge adds to a frame for the similarity gate. A signature summarizes the frame before it is encoded, so the
+// comparison depends on neither the codec nor its bitrate. See journal/lossy-gate.md and journal/cosmetic-mask.md.
 #pragma once
 
-#include "twinrender/types.h"
+#include "imaging/cosmetic_mask.h"
+#include "imaging/similarity.h"
 
 namespace twinrender {
 
 /// Differences are absolute, in 8-bit levels. A cell is 1/64 of the frame's width and 1/36 of its height, but at most
-/// 8x8 px.
+/// 8x8 px. With a mask, it is one of the mask's cells.
 struct SignatureThresholds {
   float mean_luma_difference_max = 1.5F;
   float cell_luma_difference_max = 6;  ///< Of cell means. It also applies to alpha.
@@ -20,14 +21,34 @@ struct SignatureScores {
   float cell_luma_difference_max = 0;
   float cell_chroma_difference_max = 0;
   float detail_ratio_max = 1;
+  float luma_offset = 0;  ///< The source's mean luma minus the twin's.
+  ScoreRegions regions;
 
   [[nodiscard]] bool meets_thresholds(const SignatureThresholds& thresholds) const;
 };
 
-/// Without alpha, 1,304 bytes for a small frame, 1,056 at 640x360 px and 3,752 at 1280x720 px.
+[[nodiscard]] SignatureScores create_signature_scores(float luma_offset, const LocatedScore& luma,
+                                                      const LocatedScore& chroma, const LocatedScore& detail_ratio);
+
+/// Both are empty if the client has no pixels.
+struct DecodedPair {
+  ByteView source;
+  ByteView twin;
+};
+
+/// Without a mask or alpha, 1,305 bytes for a small frame, 1,057 at 640x360 px and 3,753 at 1280x720 px.
 [[nodiscard]] std::size_t get_signature_size(const FrameFormat& format);
-[[nodiscard]] Bytes compute_signature(const FrameFormat& format, ByteView frame);
-/// Unless both signatures have get_signature_size() bytes, every score is infinite.
-[[nodiscard]] SignatureScores compare_signatures(const FrameFormat& format, ByteView source, ByteView twin);
+/// Bounds every result of compute_signature() and encode_mask_signature().
+[[nodiscard]] std::size_t get_signature_size_max(const FrameFormat& format);
+[[nodiscard]] Bytes compute_signature(const FrameFormat& format, ByteView frame, const CosmeticMask& mask = {});
+/// Returns a signature that holds only mask, for a client that compares pixels. It is empty unless mask is supplied.
+[[nodiscard]] Bytes encode_mask_signature(const CosmeticMask& mask);
+/// Returns the union of the masks in two signatures. A malformed signature masks nothing.
+[[nodiscard]] CosmeticMask read_masks(const FrameFormat& format, ByteView source, ByteView twin);
+/// Compares the frames outside read_masks(). Every score is infinite unless both signatures are well-formed results of
+/// compute_signature(), either both with a mask or both without. In the second case, only pictures can locate a
+/// difference of luma or chroma, whose region is otherwise the whole frame.
+[[nodiscard]] SignatureScores compare_signatures(const FrameFormat& format, ByteView source, ByteView twin,
+                                                 const DecodedPair& pictures = {});
 
 }  // namespace twinrender

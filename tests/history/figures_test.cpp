@@ -227,15 +227,17 @@ TEST(Summary, of_format_version_1_has_every_figure_that_it_recorded) {
   }
 }
 
-TEST(Summary, of_format_version_2_has_every_figure) {
+TEST(Summary, of_format_version_2_or_3_has_every_figure) {
   TestHistory test;
   test.remove_frames(400, 403);
   test.get_frame(403).decoded_us = 7 * second_us;
   test.blackouts = {{6'600'000, 6'640'000}};
-  HistorySummary summary = read_summary(SUMMARY_VERSION_2_PATH);
-  summary.players.at(0).load_generator_name.clear();
-  EXPECT_EQ(format_evaluation_json(evaluate_history(test.scenario, summary, {}, test.site_loads)),
-            format_evaluation_json(test.evaluate()));
+  for (const char* path : {SUMMARY_VERSION_2_PATH, SUMMARY_VERSION_3_PATH}) {
+    HistorySummary summary = read_summary(path);
+    summary.players.at(0).load_generator_name.clear();
+    EXPECT_EQ(format_evaluation_json(evaluate_history(test.scenario, summary, {}, test.site_loads)),
+              format_evaluation_json(test.evaluate()));
+  }
 }
 
 TEST(Summary, is_refused_if_truncated_or_missing) {

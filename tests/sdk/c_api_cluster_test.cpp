@@ -367,12 +367,19 @@ TEST_F(CApiClusterTest, the_gate_applies_the_application_thresholds) {
   games[1].frame_hook = [](const Scene&, ByteView, MutableByteView image) { image.back() = 0; };
   start_session(0);
   play_until_event(TWINRENDER_EVENT_HANDOVER_FINISHED, "cancelled", "similarity_below_threshold");
+  twinrender_gate_failure failure{};
+  ASSERT_EQ(twinrender_client_get_gate_failure(client.get(), &failure), TWINRENDER_OK);
+  EXPECT_STREQ(failure.limit, "block_chroma_difference_max");
+  EXPECT_GT(failure.value, failure.threshold);
+  EXPECT_EQ(failure.left + failure.width, games[1].profile.frame_format.width);
+  EXPECT_EQ(failure.top + failure.height, games[1].profile.frame_format.height);
   twinrender_gate_thresholds thresholds = twinrender_get_default_gate_thresholds();
   thresholds.block_chroma_difference_max = 256;
   EXPECT_EQ(twinrender_client_set_gate_thresholds(client.get(), &thresholds), TWINRENDER_ERROR_INVALID_ARGUMENT);
   thresholds.block_chroma_difference_max = 255;
   ASSERT_EQ(twinrender_client_set_gate_thresholds(client.get(), &thresholds), TWINRENDER_OK);
   play_until_event(TWINRENDER_EVENT_HANDOVER_FINISHED, "completed", "closer_site");
+  EXPECT_EQ(twinrender_client_get_gate_failure(client.get(), &failure), TWINRENDER_EMPTY);
 }
 
 TEST_F(CApiClusterTest, hands_over_and_shows_pose_and_input) {

@@ -73,6 +73,44 @@ TEST(Determinism, finds_the_tick_at_which_a_renderer_depends_on_entity_order) {
   EXPECT_EQ(check_game(game).divergence, (Divergence{200, "frames"}));
 }
 
+TEST(Determinism, ignores_masked_effects_and_draws_a_difference_beside_them) {
+  ModifiedGame game;
+  std::uint8_t random_luma = 0;
+  api::Tick defect_tick = 0;
+  game.frame_hook = [&](const Scene& scene, ByteView previous, MutableByteView frame) {
+    frame[0] = ++random_luma;
+    frame[13] = scene.tick == defect_tick ? previous[13] : frame[13];
+  };
+  game.mask_hook = [](MutableByteView mask) {
+    mask[0] = 1;
+    return true;
+  };
+  const DeterminismResult first_run = check_game(game);
+  EXPECT_EQ(first_run.divergence, std::nullopt);
+  EXPECT_EQ(check_game(game).checksums, first_run.checksums);
+
+  defect_tick = 137;
+  const DeterminismResult result = check_game(game);
+  EXPECT_EQ(result.divergence, (Divergence{137, "frames"}));
+  const FrameDifference& difference = result.frame_difference.value();
+  EXPECT_EQ(describe_gate_failure(difference.gate_failure.value()),
+            "block_luma_difference_max is 4, but region 4x4+12+0 has 15.9");
+  const RgbImage image = draw_frame_difference(difference);
+  // The map is the third panel. Each has 16 pixels of 32x32, and a margin of 8.
+  const auto get_map_pixel = [&](int column) { return image.get_pixel(3 * 8 + (2 * 16 + column) * 32 + 16, 8 + 16); };
+  EXPECT_GT(get_map_pixel(0)[2], get_map_pixel(0)[0] + 64);
+  EXPECT_GT(get_map_pixel(13)[0], get_map_pixel(13)[2] + 64);
+}
+
+TEST(Determinism, refuses_a_mask_that_covers_the_frame) {
+  ModifiedGame game;
+  game.mask_hook = [](MutableByteView mask) {
+    std::ranges::fill(mask, 1);
+    return true;
+  };
+  EXPECT_EQ(check_game(game).frame_difference.value().gate_failure.value().limit, GateLimit::masked_ratio_max);
+}
+
 TEST(Determinism, a_checksum_file_exposes_another_build) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "checksums";

@@ -17,6 +17,8 @@ class ModifiedGame final : public ForwardingGame, private GameLogic {
   std::function<void(World&, SessionId)> input_hook = [](World&, SessionId) {};
   /// Runs after each frame. previous is the frame's buffer as the renderer received it.
   std::function<void(const Scene&, ByteView previous, MutableByteView frame)> frame_hook = [](auto&&...) {};
+  /// Stands for Renderer::write_cosmetic_mask().
+  std::function<bool(MutableByteView mask)> mask_hook = [](MutableByteView) { return false; };
 
   [[nodiscard]] const GameProfile& get_profile() const override { return profile; }
   [[nodiscard]] const GameLogic& get_logic() const override { return *this; }
@@ -35,6 +37,7 @@ class ModifiedGame final : public ForwardingGame, private GameLogic {
       base->render(scene, frame);
       game.frame_hook(scene, previous, frame);
     }
+    bool write_cosmetic_mask(MutableByteView mask) override { return game.mask_hook(mask); }
 
     const ModifiedGame& game;
     std::unique_ptr<Renderer> base;

@@ -105,6 +105,15 @@ class TwinExperiment {
     return run_twin(*twin, defect_start_tick, defect_window_tick_count);
   }
 
+  /// These two return the frames of the defect window.
+  [[nodiscard]] std::vector<Bytes> render_twin_window(const std::string& defect) const {
+    return run_defect(defect).frames;
+  }
+  [[nodiscard]] std::vector<Bytes> get_source_window() const {
+    const auto first = source_frames_.begin() + defect_start_tick;
+    return {first, first + defect_window_tick_count};
+  }
+
   /// Switches after frame_count frames of run and returns the finished transition.
   [[nodiscard]] Transition run_transition(const TwinRun& run, std::size_t frame_count, bool should_blend) const {
     const std::size_t index = frame_count - 1;

@@ -34,12 +34,31 @@ class LossyTwinExperiment {
     }
   }
 
-  /// Returns the scores of a twin in the ticks after a tap, while its sparks are visible.
-  [[nodiscard]] std::vector<SignatureScores> score_twin(const std::string& defect) const {
+  [[nodiscard]] const FrameFormat& get_format() const { return format_; }
+
+  /// Returns the frames of a twin in the ticks after a tap, while its sparks are visible.
+  [[nodiscard]] std::vector<Bytes> render_twin_window(const std::string& defect) const {
     const auto twin = start_twin(defect);
+    std::vector<Bytes> frames;
+    for (api::Tick tick = twin_start_tick; frames.size() < TwinExperiment::defect_window_tick_count; ++tick) {
+      frames.push_back(render_tick(*twin, tick));
+    }
+    return frames;
+  }
+
+  /// Returns the source's frames of the same ticks.
+  [[nodiscard]] std::vector<Bytes> get_source_window() const {
+    std::vector<Bytes> frames;
+    for (api::Tick tick = twin_start_tick; frames.size() < TwinExperiment::defect_window_tick_count; ++tick) {
+      frames.push_back(source_frames_.at(tick));
+    }
+    return frames;
+  }
+
+  [[nodiscard]] std::vector<SignatureScores> score_twin(const std::string& defect) const {
     std::vector<SignatureScores> scores;
-    for (api::Tick tick = twin_start_tick; scores.size() < TwinExperiment::defect_window_tick_count; ++tick) {
-      scores.push_back(compare_with_source(tick, render_tick(*twin, tick)));
+    for (api::Tick tick = twin_start_tick; const Bytes& frame : render_twin_window(defect)) {
+      scores.push_back(compare_with_source(tick++, frame));
     }
     return scores;
   }

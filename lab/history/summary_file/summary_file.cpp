@@ -8,7 +8,7 @@
 namespace twinrender {
 namespace {
 
-constexpr std::uint32_t summary_format_version = 3;
+constexpr std::uint32_t summary_format_version = 4;
 constexpr unsigned read_chunk_size = 1U << 20U;
 
 /// Returns nothing unless the whole file decompresses with a valid checksum.
@@ -51,6 +51,7 @@ void write_summary(const std::filesystem::path& path, HistorySummary summary) {
   writer(summary_format_version, summary);
   HistorySummary::visit_version_2_fields(summary, writer);
   writer(columns.get_output(), bits.finish());
+  HistorySummary::visit_version_4_fields(summary, writer);
   std::filesystem::create_directories(path.parent_path());
   gzFile file = gzopen(path.c_str(), "wbe");
   const std::size_t written_size = gzfwrite(bytes.data(), 1, bytes.size(), file);
@@ -68,8 +69,11 @@ HistorySummary read_summary(const std::filesystem::path& path) {
   if (version >= 2) {
     HistorySummary::visit_version_2_fields(summary, reader);
   }
-  if (version < 1 || version > summary_format_version || (version >= 3 && !read_coded_fields(reader, summary)) ||
-      !reader.is_valid()) {
+  const bool are_coded_fields_valid = version < 3 || read_coded_fields(reader, summary);
+  if (version >= 4) {
+    HistorySummary::visit_version_4_fields(summary, reader);
+  }
+  if (version < 1 || version > summary_format_version || !are_coded_fields_valid || !reader.is_valid()) {
     throw InputError(fmt::format("{}: expected an intact history summary of format version 1 to {}", path.string(),
                                  summary_format_version));
   }

@@ -12,9 +12,10 @@ void AttemptReporter::record_freeze(TimePoint now, Duration freeze) {
   }
 }
 
-void AttemptReporter::record_flicker(float flicker) {
+void AttemptReporter::record_flicker(float flicker, float frame_flicker) {
   if (settling_) {
     settling_->summary.flicker = flicker;
+    settling_->summary.frame_flicker = frame_flicker;
   }
 }
 

@@ -20,8 +20,8 @@ class AttemptReporter {
 
   /// Records that the displayed image has been frozen for freeze.
   void record_freeze(TimePoint now, Duration freeze);
-  /// Records the flicker of the latest switch so far.
-  void record_flicker(float flicker);
+  /// Records the flicker of the latest switch so far, outside the masks and in the whole frame.
+  void record_flicker(float flicker, float frame_flicker);
 
   void record_request(TimePoint now);
   /// These two end the attempt of the last record_request(). A switch is published once it has settled.

@@ -580,6 +580,9 @@ AttemptSummary AttemptStateMachine::summarize_attempt(TimePoint end_time, Attemp
 void AttemptStateMachine::fail_attempt(TimePoint now, AttemptReason reason, std::optional<Duration> refusal_delay) {
   AttemptSummary summary = summarize_attempt(now, attempt_->get_failure_outcome());
   summary.reason = reason;
+  if (reason == AttemptReason::similarity_below_threshold) {
+    summary.gate_failure = attempt_->comparison.gate.get_last_failure();
+  }
   const std::unique_ptr<Attempt> attempt = std::move(attempt_);
   state_ = Idle{now + selection_interval};
   apply_pending_credentials();

@@ -41,7 +41,7 @@ class AttemptStateMachine {
   void record_refresh(TimePoint now) { refresh_time_ = now; }
   /// See AttemptReporter for these two.
   void record_freeze(TimePoint now, Duration freeze) { reporter_.record_freeze(now, freeze); }
-  void record_flicker(float flicker) { reporter_.record_flicker(flicker); }
+  void record_flicker(float flicker, float frame_flicker) { reporter_.record_flicker(flicker, frame_flicker); }
 
   /// These three return null if there is none.
   [[nodiscard]] Stream* get_source() const { return source_.get(); }

@@ -1,5 +1,7 @@
 #include "client/gate/frame_comparison.h"
 
+#include "client/gate/failed_limit.h"
+
 namespace twinrender {
 namespace {
 
@@ -21,30 +23,50 @@ ComparisonResult compare_pair(const ComparisonSettings& settings, const DecodedF
     result.is_inconclusive = is_source_at_fault(source.header, twin.header);
     return result;
   }
-  const auto* lossy_thresholds = std::get_if<SignatureThresholds>(&settings.thresholds);
-  if (lossy_thresholds == nullptr) {
-    result.scores = compare_frames(settings.format, source.pixels, twin.pixels);
-    result.is_match = result.scores->meets_thresholds(std::get<SimilarityThresholds>(settings.thresholds));
-  } else if (const std::size_t size = get_signature_size(settings.format);
-             source.signature.size() == size && twin.signature.size() == size) {
-    const SignatureScores scores = compare_signatures(settings.format, source.signature, twin.signature);
-    result.scores = {scores.mean_luma_difference, scores.cell_luma_difference_max, scores.cell_chroma_difference_max,
-                     std::numeric_limits<float>::quiet_NaN(), scores.detail_ratio_max};
-    result.is_match = scores.meets_thresholds(*lossy_thresholds);
-  } else {
-    result.is_inconclusive = source.signature.empty() || twin.signature.empty();
+  const auto* signature_thresholds = std::get_if<SignatureThresholds>(&settings.thresholds);
+  if (signature_thresholds != nullptr && (source.signature.empty() || twin.signature.empty())) {
+    result.is_inconclusive = true;
+    return result;
   }
-  if (result.is_match && should_prepare_transition) {
-    const bool is_lossy = lossy_thresholds != nullptr;
-    std::vector<ByteView> later_pixels;
-    for (const DecodedFramePointer& frame : later_frames) {
-      later_pixels.emplace_back(frame->pixels);
-    }
-    result.transition.emplace(settings.format, source.pixels, twin.pixels, true, is_lossy ? lossy_block_offset_max : 0,
-                              later_pixels, settings.motion_radius);
-    if (result.transition->predict_flicker() > (is_lossy ? lossy_predicted_flicker_max : visible_flicker)) {
-      result.transition.reset();
-    }
+  const bool has_pixels = !source.pixels.empty() && !twin.pixels.empty();
+  const CosmeticMask mask = read_masks(settings.format, source.signature, twin.signature);
+  float luma_offset = 0;
+  if (signature_thresholds == nullptr) {
+    result.scores = compare_frames(settings.format, source.pixels, twin.pixels, mask);
+    result.failure =
+        find_failed_limit(settings.format, *result.scores, std::get<SimilarityThresholds>(settings.thresholds));
+  } else {
+    const SignatureScores scores =
+        compare_signatures(settings.format, source.signature, twin.signature,
+                           has_pixels ? DecodedPair{source.pixels, twin.pixels} : DecodedPair{});
+    result.scores = {scores.mean_luma_difference,       scores.cell_luma_difference_max,
+                     scores.cell_chroma_difference_max, std::numeric_limits<float>::quiet_NaN(),
+                     scores.detail_ratio_max,           scores.regions};
+    result.failure = find_failed_limit(settings.format, scores, *signature_thresholds);
+    luma_offset = scores.luma_offset;
+  }
+  if (const std::optional<GateFailure> failure = find_failed_limit(mask)) {
+    result.failure = failure;
+  }
+  result.is_match = !result.failure;
+  if (!result.is_match || !should_prepare_transition) {
+    return result;
+  }
+
+  const bool is_lossy = signature_thresholds != nullptr;
+  std::vector<ByteView> later_pixels;
+  for (const DecodedFramePointer& frame : later_frames) {
+    later_pixels.emplace_back(frame->pixels);
+  }
+  Transition transition =
+      has_pixels ? Transition(settings.format, source.pixels, twin.pixels, true, is_lossy ? lossy_block_offset_max : 0,
+                              later_pixels, settings.motion_radius, mask)
+                 : Transition(settings.format, luma_offset);
+  const float flicker_max = is_lossy ? lossy_predicted_flicker_max : visible_flicker;
+  if (const LocatedScore flicker = transition.locate_predicted_flicker(); flicker.value > flicker_max) {
+    result.failure = {GateLimit::flicker_max, flicker_max, flicker.value, flicker.region};
+  } else {
+    result.transition = std::move(transition);
   }
   return result;
 }

@@ -27,6 +27,7 @@ void SimilarityGate::compare_state(const FrameHeader& source, const FrameHeader&
 void SimilarityGate::add_pair(Tick tick, ComparisonResult result, Tick tick_step_max) {
   transition_.reset();
   last_scores_ = result.scores ? result.scores : last_scores_;
+  last_failure_ = result.failure ? result.failure : last_failure_;
   if (divergent_tick_ || !(result.is_match || result.is_inconclusive)) {
     match_count_ = 0;
     return;
@@ -36,6 +37,7 @@ void SimilarityGate::add_pair(Tick tick, ComparisonResult result, Tick tick_step
   first_matched_tick_ = first_matched_tick_.value_or(tick);
   if (match_count_ >= required_match_count) {
     transition_ = std::move(result.transition);
+    last_failure_ = transition_ ? std::nullopt : last_failure_;
   }
 }
 

@@ -28,6 +28,8 @@ class SimilarityGate {
 
   [[nodiscard]] std::uint32_t get_match_count() const { return match_count_; }
   [[nodiscard]] const std::optional<SimilarityScores>& get_last_scores() const { return last_scores_; }
+  /// Returns the failure of the last pair that had one, unless the gate has opened since.
+  [[nodiscard]] const std::optional<GateFailure>& get_last_failure() const { return last_failure_; }
   /// Returns the first tick at which equal state ticks had unequal states. Such a twin can never be used.
   [[nodiscard]] std::optional<Tick> get_divergent_tick() const { return divergent_tick_; }
 
@@ -36,6 +38,7 @@ class SimilarityGate {
   Tick matched_tick_ = 0;
   std::optional<Tick> first_matched_tick_;
   std::optional<SimilarityScores> last_scores_;
+  std::optional<GateFailure> last_failure_;
   std::optional<Tick> divergent_tick_;
   std::optional<Transition> transition_;
 };

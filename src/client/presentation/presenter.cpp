@@ -136,7 +136,8 @@ void Presenter::measure_blended_frame(const UnlockedRunner& run_unlocked) {
     AlignedBytes pixels = blended.frame->pixels;
     blended.transition->transition.apply(blended.ticks_after, pixels);
   });
-  attempts_.record_flicker(blended.transition->transition.get_flicker());
+  const Transition& transition = blended.transition->transition;
+  attempts_.record_flicker(transition.get_flicker(), transition.get_frame_flicker());
 }
 
 void Presenter::compare_pending_pair(const UnlockedRunner& run_unlocked) {
@@ -148,6 +149,7 @@ void Presenter::compare_pending_pair(const UnlockedRunner& run_unlocked) {
   if (find_gate() == nullptr) {
     return;
   }
+  context_.rate.record_signature_size(pair.twin->signature.size());
   const ClientTuning& tuning = context_.settings.tuning;
   ComparisonSettings settings{context_.settings.frame_format, tuning.thresholds, find_gate()->get_motion_radius()};
   if (!context_.codec.is_lossless()) {

@@ -42,6 +42,10 @@ class RateController {
   /// Call it at least once per tick.
   const ByteBudget& plan_budget(TimePoint now, const LinkEstimate& link, const StreamDemand& demand);
   [[nodiscard]] const ByteBudget& get_budget() const { return budget_; }
+  /// The size of a signature with a mask depends on the scene.
+  void record_signature_size(std::size_t size) {
+    signature_size_ = signature_size_ > 0 && size > 0 ? static_cast<double>(size) : signature_size_;
+  }
 
  private:
   /// Returns the share of the frames of stream_count streams that fits at the lowest quality, at most 1.

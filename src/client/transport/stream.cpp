@@ -22,9 +22,9 @@ Stream::Stream(TimePoint now, const ClientSettings& settings, StreamCodec& codec
                SiteDescriptor site, const StreamIdentity& identity, Duration round_trip)
     : cipher_(settings.credentials.session_key, identity, DatagramType::uplink, settings.first_packet_number),
       sender_(sender),
-      frames_(
-          std::min(get_frame_prefix_size_max(get_signature_size(settings.frame_format)) + codec.get_encoded_size_max(),
-                   frame_payload_size_max)),
+      frames_(std::min(
+          get_frame_prefix_size_max(get_signature_size_max(settings.frame_format)) + codec.get_encoded_size_max(),
+          frame_payload_size_max)),
       decode_queue_(std::make_shared<DecodeQueue>(codec, settings.frame_format.get_frame_size())),
       receive_time_(now),
       round_trip_(now, round_trip),

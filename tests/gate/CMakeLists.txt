@@ -1,0 +1,1 @@
+twinrender_add_test(gate twinrender_simulator twinrender_creatures)
