@@ -1,10 +1,8 @@
 #include <fmt/format.h>
 
-#include <set>
-
 #include "cli/config_option.h"
 #include "cli/decimal_options.h"
-#include "daemon/cluster_admin.h"
+#include "cli/down_nodes.h"
 #include "daemon/key_usage.h"
 #include "daemon/keys.h"
 #include "daemon/node_conditions.h"
@@ -13,78 +11,51 @@
 namespace twinrender {
 namespace {
 
-/// Returns an error for each edge whose token keys differ from those in config.keys_directory.
-std::vector<std::string> list_token_key_errors(const ClusterConfig& config, const EdgeReplies& replies) {
-  std::set<std::uint32_t> ids;
-  std::set<std::uint32_t> retired_ids;
-  const std::vector<TokenKey> keys = load_token_keys(config.keys_directory);
-  for (const TokenKey& key : keys) {
-    (key.token_expiry_max_unix_s ? retired_ids : ids).insert(key.id);
-  }
-  std::vector<std::string> errors;
-  for (const auto& [status, error] : replies) {
-    if (!status) {
-      continue;
-    }
-    std::ranges::copy(list_expiry_limit_errors(*status, keys), std::back_inserter(errors));
-    for (const TokenKey& key : keys) {
-      if (const std::optional<std::string> fingerprint_error = find_fingerprint_error(*status, key)) {
-        errors.push_back(*fingerprint_error);
-      }
-    }
-    std::set<std::uint32_t> edge_retired_ids;
-    for (const RetiredTokenKey& key : status->retired_token_keys) {
-      edge_retired_ids.insert(key.id);
-    }
-    if (!std::ranges::is_permutation(status->token_key_ids, ids) || edge_retired_ids != retired_ids) {
-      errors.push_back(fmt::format(
-          "{:?} has token_key_ids=[{}] and retired_token_keys=[{}], expected [{}] and [{}]: copy token_keys.toml to "
-          "its machine",
-          status->site.id, fmt::join(status->token_key_ids, ", "), fmt::join(edge_retired_ids, ", "),
-          fmt::join(ids, ", "), fmt::join(retired_ids, ", ")));
-    }
-  }
-  return errors;
-}
-
-/// Throws AdminError unless every node reloads, and then has a certificate that is valid until expiry_min_unix_s and
-/// the same token keys.
+/// Throws AdminError unless every node that is not down reloads, and then has a certificate that is valid until
+/// expiry_min_unix_s and the same token keys.
 void reload_nodes(const ClusterConfig& config, std::int64_t expiry_min_unix_s) {
   const ClusterAdmin admin(config);
+  LogicReplies logic_replies = admin.query_logic_nodes(&AdminClient::reload_keys);
+  EdgeReplies edge_replies = admin.query_edges(&AdminClient::reload_keys);
+  admin.complete_replies(logic_replies, edge_replies);
   std::vector<std::string> errors;
   std::int64_t first_expiry_unix_s = std::numeric_limits<std::int64_t>::max();
   const auto check_nodes = [&](const auto& nodes, const auto& replies) {
-    for (std::size_t index = 0; index < nodes.size(); ++index) {
-      const auto& [status, error] = replies[index];
-      if (!status) {
-        errors.push_back(error);
-      } else if (status->certificate_expiry_unix_s < expiry_min_unix_s) {
+    for (std::size_t index = 0; index < replies.size(); ++index) {
+      const auto& reply = replies[index];
+      if (reply.status && reply.status->certificate_expiry_unix_s < expiry_min_unix_s) {
         errors.push_back(fmt::format("{} has a certificate that expires at {}", nodes[index].admin_address,
-                                     format_unix_time(status->certificate_expiry_unix_s)));
-      } else {
-        first_expiry_unix_s = std::min(first_expiry_unix_s, status->certificate_expiry_unix_s);
+                                     format_unix_time(reply.status->certificate_expiry_unix_s)));
+      } else if (reply.status) {
+        first_expiry_unix_s = std::min(first_expiry_unix_s, reply.status->certificate_expiry_unix_s);
+      } else if (!reply.is_down()) {
+        errors.push_back(reply.error);
       }
     }
   };
-  check_nodes(config.logic_nodes, admin.query_logic_nodes(&AdminClient::reload_keys));
-  const EdgeReplies edge_replies = admin.query_edges(&AdminClient::reload_keys);
+  check_nodes(config.logic_nodes, logic_replies);
   check_nodes(config.edges, edge_replies);
+  const std::size_t down_count =
+      skip_down_nodes(logic_replies, "If its process still runs, repeat `twinrender keys reload` when it answers") +
+      skip_down_nodes(edge_replies, missed_keys_consequence);
   if (!errors.empty()) {
     errors.push_back(fmt::format("Copy the .pem files of {} to those machines, and run `twinrender keys reload`.",
                                  config.keys_directory.string()));
   }
   // A machine that only renews certificates need not have the token keys.
   if (has_token_keys(config.keys_directory)) {
-    std::ranges::copy(list_token_key_errors(config, edge_replies), std::back_inserter(errors));
+    const std::vector<TokenKey> keys = load_token_keys(config.keys_directory);
+    for (const NodeReply<EdgeStatus>& reply : edge_replies) {
+      if (reply.status) {
+        std::ranges::copy(list_token_key_errors(*reply.status, keys), std::back_inserter(errors));
+      }
+    }
   }
-  const auto [unlisted_members, unlisted_edges] = admin.query_unlisted_nodes();
-  std::ranges::transform(unlisted_members, std::back_inserter(errors), &NodeReply<LogicStatus>::error);
-  std::ranges::transform(unlisted_edges, std::back_inserter(errors), &NodeReply<EdgeStatus>::error);
   if (!errors.empty()) {
     throw AdminError(fmt::format("{}", fmt::join(errors, "\n")));
   }
-  fmt::print("every node has reloaded its keys; the first certificate expires at {}\n",
-             format_unix_time(first_expiry_unix_s));
+  fmt::print("every {}node has reloaded its keys; the first certificate expires at {}\n",
+             down_count > 0 ? "other " : "", format_unix_time(first_expiry_unix_s));
 }
 
 /// Throws InputError if certificates signed now would expire before the last change of keys_directory.

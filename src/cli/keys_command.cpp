@@ -2,7 +2,7 @@
 
 #include "cli/config_option.h"
 #include "cli/decimal_options.h"
-#include "daemon/cluster_admin.h"
+#include "cli/down_nodes.h"
 #include "daemon/key_usage.h"
 #include "daemon/keys.h"
 #include "protocol/errors.h"
@@ -28,12 +28,12 @@ KeyState get_key_state(const EdgeStatus& status, std::uint32_t key_id) {
                                                                                          : KeyState::absent;
 }
 
-/// Makes every edge reload its keys. Throws AdminError unless key_id then has expected_state on each. Its secret
-/// and, for KeyState::retired, the expiry limits must also equal those in config.keys_directory.
-void reload_edges(const ClusterConfig& config, std::uint32_t key_id, KeyState expected_state) {
+/// Makes every edge reload its keys. A reply is an error unless key_id then has expected_state. Its secret and, for
+/// KeyState::retired, the expiry limits must also equal those in config.keys_directory.
+EdgeReplies reload_edges(const ClusterConfig& config, std::uint32_t key_id, KeyState expected_state) {
   const std::vector<TokenKey> keys = load_token_keys(config.keys_directory);
   const auto key = std::ranges::find(keys, key_id, &TokenKey::id);
-  check_replies(ClusterAdmin(config).query_all_edges([&](const AdminClient& client) {
+  return ClusterAdmin(config).query_all_edges([&](const AdminClient& client) {
     client.reload_keys();
     const EdgeStatus status = client.get_edge_status();
     if (const KeyState state = get_key_state(status, key_id); state != expected_state) {
@@ -47,13 +47,15 @@ void reload_edges(const ClusterConfig& config, std::uint32_t key_id, KeyState ex
         expected_state == KeyState::retired && !errors.empty()) {
       throw AdminError(fmt::format("{}", fmt::join(errors, "\n")));
     }
-  }));
+  });
 }
 
 void activate_key(const ClusterConfig& config, std::uint32_t key_id, bool is_forced) {
   check_key_can_issue(config.keys_directory, key_id);
   try {
-    reload_edges(config, key_id, KeyState::accepted);
+    EdgeReplies replies = reload_edges(config, key_id, KeyState::accepted);
+    skip_down_nodes(replies, missed_keys_consequence);
+    check_replies(replies);
   } catch (const AdminError& error) {
     if (!is_forced) {
       throw AdminError(
@@ -80,7 +82,8 @@ void remove_expired_keys(const ClusterConfig& config, const EdgeReplies& replies
 /// token_lifetime_s. Returns the key's new state.
 KeyState retire_unused_key(const ClusterConfig& config, std::uint32_t key_id, int token_lifetime_s) {
   const std::int64_t issuing_end_unix_s = load_issuing_end_unix_s(config.keys_directory, key_id);
-  const EdgeReplies replies = ClusterAdmin(config).query_all_edges();
+  EdgeReplies replies = ClusterAdmin(config).query_all_edges();
+  std::erase_if(replies, std::mem_fn(&NodeReply<EdgeStatus>::is_down));
   const std::int64_t now_unix_s = std::time(nullptr);
   const std::vector<std::string> uses =
       list_key_uses(key_id, issuing_end_unix_s, token_lifetime_s, replies, now_unix_s);
@@ -113,8 +116,12 @@ void retire_key(const ClusterConfig& config, std::uint32_t key_id, std::optional
   } else {
     state = retire_unused_key(config, key_id, token_lifetime_s.value_or(choose_default_lifetime_s(config, key_id)));
   }
+  std::size_t down_count = 0;
   try {
-    reload_edges(config, key_id, state);
+    EdgeReplies replies = reload_edges(config, key_id, state);
+    // An edge that returns with its old file would accept a compromised key.
+    down_count = is_forced ? 0 : skip_down_nodes(replies, missed_keys_consequence);
+    check_replies(replies);
   } catch (const AdminError& error) {
     throw AdminError(
         fmt::format("{}\nKey {} is {} token_keys.toml, but those edges may still accept it. Copy the "
@@ -122,7 +129,7 @@ void retire_key(const ClusterConfig& config, std::uint32_t key_id, std::optional
                     error.what(), key_id, state == KeyState::absent ? "removed from" : "retired in"));
   }
   if (state == KeyState::absent) {
-    fmt::print("no edge accepts key {}\n", key_id);
+    fmt::print("no {}edge accepts key {}\n", down_count > 0 ? "other " : "", key_id);
   } else {
     fmt::print("key {} is retired: edges accept only tokens that expire within --token-lifetime of its retirement\n",
                key_id);

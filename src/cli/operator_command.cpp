@@ -3,6 +3,7 @@
 
 #include "cli/config_option.h"
 #include "cli/decimal_options.h"
+#include "cli/down_nodes.h"
 #include "cli/interrupt_notice.h"
 #include "cli/timeout_option.h"
 #include "daemon/cluster_admin.h"
@@ -94,9 +95,11 @@ void add_migrations_command(CLI::App& app) {
                                   : migrations->add_subcommand("resume", "Make every edge admit them again");
     set_config_callback(*command, [is_paused](const ClusterConfig& config) {
       install_interrupt_notice();
-      check_replies(ClusterAdmin(config).query_all_edges(
-          [&](const AdminClient& client) { client.set_migrations_paused(is_paused); }));
-      fmt::print("migrations are {} on {} edges\n", is_paused ? "paused" : "resumed", config.edges.size());
+      EdgeReplies replies = ClusterAdmin(config).query_all_edges(
+          [&](const AdminClient& client) { client.set_migrations_paused(is_paused); });
+      skip_down_nodes(replies, "Repeat the command when it returns");
+      check_replies(replies);
+      fmt::print("migrations are {} on {} edges\n", is_paused ? "paused" : "resumed", replies.size());
     });
   }
 }

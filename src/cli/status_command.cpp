@@ -5,6 +5,7 @@
 
 #include "cli/config_option.h"
 #include "daemon/cluster_admin.h"
+#include "daemon/fleet_conditions.h"
 #include "daemon/node_conditions.h"
 #include "daemon/status_json.h"
 
@@ -74,7 +75,7 @@ const std::string& get_id(const EdgeConfig& edge) {
 void print_replies(const Row& header, const auto& nodes, const auto& replies) {
   std::vector<Row> rows{header};
   for (std::size_t index = 0; index < nodes.size(); ++index) {
-    const auto& [status, error] = replies[index];
+    const auto& [status, error, failure] = replies[index];
     rows.push_back(status ? make_status_row(*status) : make_row(get_id(nodes[index]), "unreachable", error));
   }
   print_table(rows);
@@ -126,7 +127,7 @@ void print_sites(const ClusterConfig& config, const EdgeReplies& replies) {
 
 /// The second column repeats the node's state, so that it means the same in every table.
 void append_condition_rows(std::string_view kind, const auto& replies, std::vector<Row>& rows) {
-  for (const auto& [status, error] : replies) {
+  for (const auto& [status, error, failure] : replies) {
     if (status) {
       const Row node_row = make_status_row(*status);
       for (const NodeCondition& condition : status->conditions) {
@@ -150,7 +151,7 @@ void print_conditions(const LogicReplies& logic_nodes, const EdgeReplies& edges)
 json convert_replies(const auto& nodes, const auto& replies) {
   json array = json::array();
   for (std::size_t index = 0; index < nodes.size(); ++index) {
-    const auto& [status, error] = replies[index];
+    const auto& [status, error, failure] = replies[index];
     array.push_back({{"id", get_id(nodes[index])},
                      {"is_reachable", status.has_value()},
                      status ? json{"status", *status} : json{"error", error}});
@@ -186,7 +187,10 @@ std::string describe_voter_shortage(const LogicStatus& leader) {
 bool print_status(ClusterConfig config, std::optional<GeoPosition> position, bool is_json, bool is_by_site) {
   const ClusterAdmin admin(config);
   std::future<LogicReplies> pending = std::async(std::launch::async, [&] { return admin.query_logic_nodes(); });
+  std::future<AddressReplies> addresses = std::async(std::launch::async, resolve_edge_addresses, std::cref(config));
   EdgeReplies edges = admin.query_edges();
+  add_fleet_conditions(try_load_token_keys(config.keys_directory), edges);
+  add_address_conditions(addresses.get(), edges);
   LogicReplies logic_nodes = pending.get();
   const std::optional<LogicStatus> leader = find_leader(logic_nodes);
   // The leader may itself be a node that the configuration lacks.

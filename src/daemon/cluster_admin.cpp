@@ -8,7 +8,9 @@
 
 #include "daemon/keys.h"
 #include "daemon/node_conditions.h"
+#include "logic/state/site_registry.h"
 #include "protocol/errors.h"
+#include "runtime/address_text.h"
 
 namespace twinrender {
 namespace {
@@ -16,6 +18,8 @@ namespace {
 constexpr Duration repeat_interval = 50ms;
 /// Outlasts an election, also one after the reconnections of a certificate renewal.
 constexpr Duration directory_timeout = 10s;
+/// Outlasts the lease of an edge that has just stopped.
+constexpr Duration lease_expiry_timeout = 2 * get_tick_duration(site_lease_entry_count);
 
 template <typename Status>
 std::vector<NodeReply<Status>> query_in_parallel(const auto& nodes, const auto& query) {
@@ -27,6 +31,8 @@ std::vector<NodeReply<Status>> query_in_parallel(const auto& nodes, const auto& 
       for (std::size_t index = next_index++; index < nodes.size(); index = next_index++) {
         try {
           replies[index].status = query(nodes[index]);
+        } catch (const NodeUnavailableError& error) {
+          replies[index] = {.error = error.what(), .failure = QueryFailure::unavailable};
         } catch (const std::runtime_error& error) {
           replies[index].error = error.what();
         }
@@ -40,7 +46,7 @@ std::vector<NodeReply<Status>> query_in_parallel(const auto& nodes, const auto& 
 /// Nodes that do not know their cluster yet do not count.
 bool is_majority_cluster(const LogicReplies& replies, ClusterId cluster_id) {
   int balance = 0;
-  for (const auto& [status, error] : replies) {
+  for (const auto& [status, error, failure] : replies) {
     if (status && status->consensus.cluster_id == cluster_id) {
       ++balance;
     } else if (status && status->consensus.cluster_id != 0) {
@@ -55,7 +61,7 @@ std::vector<NodeId> list_voter_ids(const ClusterConfig& config, const LogicRepli
   std::vector<Member> members;
   std::ranges::transform(config.logic_nodes, std::back_inserter(members), &LogicConfig::get_member);
   Tick newest_tick = 0;
-  for (const auto& [status, error] : replies) {
+  for (const auto& [status, error, failure] : replies) {
     if (status && !status->members.empty() && status->statistics.applied_tick >= newest_tick) {
       newest_tick = status->statistics.applied_tick;
       members = status->members;
@@ -83,7 +89,7 @@ bool is_feed_unused(const LogicReplies& replies) {
 
 std::string describe_missing_leader(const LogicReplies& replies) {
   std::string text = "no reachable logic node is the leader";
-  for (const auto& [status, error] : replies) {
+  for (const auto& [status, error, failure] : replies) {
     text += "\n  " + (status ? fmt::format("node {} has role={} and cluster_id={}", status->id, status->role,
                                            format_cluster_id(status->consensus.cluster_id))
                              : error);
@@ -91,11 +97,36 @@ std::string describe_missing_leader(const LogicReplies& replies) {
   return text;
 }
 
+NodeReply<EdgeStatus> describe_unknown_edges(const AdminError& leader_error) {
+  return {.error = fmt::format("edges that the configuration lacks are unknown, since {}", leader_error.what())};
+}
+
+bool is_unavailable(const NodeReply<EdgeStatus>& reply) {
+  return reply.failure == QueryFailure::unavailable;
+}
+
+/// Returns false if an unavailable edge holds a lease.
+bool try_mark_down_edges(const LogicStatus& leader, const ClusterConfig& config, EdgeReplies& replies) {
+  const std::set<std::string_view> leased_ids(leader.leased_site_ids.begin(), leader.leased_site_ids.end());
+  for (std::size_t index = 0; index < replies.size(); ++index) {
+    if (QueryFailure& failure = replies[index].failure; failure != QueryFailure::error) {
+      failure =
+          leased_ids.contains(config.edges[index].settings.site.id) ? QueryFailure::unavailable : QueryFailure::down;
+    }
+  }
+  return std::ranges::none_of(replies, is_unavailable);
+}
+
 }  // namespace
+
+AddressReplies resolve_edge_addresses(const ClusterConfig& config) {
+  return query_in_parallel<std::vector<Address>>(
+      config.edges, [](const EdgeConfig& edge) { return resolve_addresses(edge.address); });
+}
 
 std::optional<LogicStatus> find_leader(const LogicReplies& replies) {
   std::optional<LogicStatus> leader;
-  for (const auto& [status, error] : replies) {
+  for (const auto& [status, error, failure] : replies) {
     if (status && status->consensus.is_ready_leader && is_majority_cluster(replies, status->consensus.cluster_id) &&
         (!leader || status->consensus.term > leader->consensus.term)) {
       leader = status;
@@ -123,7 +154,7 @@ std::string describe_outage(const ClusterConfig& config, const LogicReplies& log
   }
   std::vector<NodeId> silent_voter_ids = list_voter_ids(config, logic_replies);
   const std::size_t voter_count = silent_voter_ids.size();
-  for (const auto& [status, error] : logic_replies) {
+  for (const auto& [status, error, failure] : logic_replies) {
     std::erase(silent_voter_ids, status ? status->id : 0);
   }
   if (2 * silent_voter_ids.size() < voter_count) {
@@ -154,7 +185,8 @@ void add_unlisted_nodes(const LogicStatus& leader, ClusterConfig& config, LogicR
       config.edges.emplace_back().settings.site = site;
       edge_replies.push_back(
           {.error = fmt::format(
-               "{:?} is in the site directory, but has no [[edge]] table: add it, or run `site remove`", site.id)});
+               "{:?} is in the site directory, but has no [[edge]] table: add it, or run `site remove`", site.id),
+           .failure = QueryFailure::unavailable});
     }
   }
 }
@@ -162,7 +194,7 @@ void add_unlisted_nodes(const LogicStatus& leader, ClusterConfig& config, LogicR
 void check_replies(const EdgeReplies& replies) {
   std::string errors;
   std::size_t error_count = 0;
-  for (const auto& [status, error] : replies) {
+  for (const auto& [status, error, failure] : replies) {
     if (!status) {
       errors += "\n  " + error;
       ++error_count;
@@ -229,15 +261,38 @@ std::pair<LogicReplies, EdgeReplies> ClusterAdmin::query_unlisted_nodes(std::opt
     ClusterConfig config = config_;
     add_unlisted_nodes(query_leader(directory_timeout), config, replies.first, replies.second, position);
   } catch (const AdminError& error) {
-    replies.second.push_back(
-        {.error = fmt::format("edges that the configuration lacks are unknown, since {}", error.what())});
+    replies.second.push_back(describe_unknown_edges(error));
   }
   return replies;
 }
 
+void ClusterAdmin::complete_replies(LogicReplies& logic_replies, EdgeReplies& edge_replies) const {
+  try {
+    ClusterConfig config = config_;
+    LogicStatus leader = query_leader(directory_timeout);
+    add_unlisted_nodes(leader, config, logic_replies, edge_replies);
+    if (!edge_replies.empty() && std::ranges::all_of(edge_replies, is_unavailable)) {
+      return;
+    }
+    for (NodeReply<LogicStatus>& reply : logic_replies) {
+      if (reply.failure == QueryFailure::unavailable) {
+        reply.failure = QueryFailure::down;
+      }
+    }
+    const TimePoint deadline = std::chrono::steady_clock::now() + lease_expiry_timeout;
+    while (!try_mark_down_edges(leader, config, edge_replies) && std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(repeat_interval);
+      leader = query_leader(directory_timeout);
+    }
+  } catch (const AdminError& error) {
+    edge_replies.push_back(describe_unknown_edges(error));
+  }
+}
+
 EdgeReplies ClusterAdmin::query_all_edges(const Command& command) const {
+  LogicReplies logic_replies;
   EdgeReplies replies = query_edges(command);
-  std::ranges::copy(query_unlisted_nodes().second, std::back_inserter(replies));
+  complete_replies(logic_replies, replies);
   return replies;
 }
 

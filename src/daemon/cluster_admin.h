@@ -9,15 +9,28 @@ namespace twinrender {
 
 inline constexpr std::size_t parallel_query_count_max = 128;
 
+enum class QueryFailure : std::uint8_t {
+  error,        ///< Such as a refusal, or another node's answer.
+  unavailable,  ///< No answer.
+  down,         ///< No answer, and the node serves nobody. See ClusterAdmin::complete_replies().
+};
+
 template <typename Status>
 struct NodeReply {
   std::optional<Status> status;
   std::string error;  ///< Why status is absent.
+  QueryFailure failure = QueryFailure::error;
+
+  [[nodiscard]] bool is_down() const { return failure == QueryFailure::down; }
 };
 
 /// Each is in the order of the configuration.
 using LogicReplies = std::vector<NodeReply<LogicStatus>>;
 using EdgeReplies = std::vector<NodeReply<EdgeStatus>>;
+using AddressReplies = std::vector<NodeReply<std::vector<Address>>>;
+
+/// Resolves the address of each edge, in parallel.
+[[nodiscard]] AddressReplies resolve_edge_addresses(const ClusterConfig& config);
 
 /// A deposed leader may not know it yet, so the highest term counts. A leader whose cluster_id differs from that of
 /// most replies does not count.
@@ -52,7 +65,11 @@ class ClusterAdmin {
   /// that error as an edge's.
   [[nodiscard]] std::pair<LogicReplies, EdgeReplies> query_unlisted_nodes(
       std::optional<GeoPosition> position = std::nullopt) const;
-  /// Returns query_edges() and then the edges of query_unlisted_nodes(). A statement about every edge needs it.
+  /// Appends the errors of query_unlisted_nodes() to the replies of the configuration's nodes, and marks those that are
+  /// down: the unavailable logic nodes, and the unavailable edges without a lease, which therefore serve nobody. If no
+  /// node leads or no edge has answered, the fault may be the caller's, and none is marked.
+  void complete_replies(LogicReplies& logic_replies, EdgeReplies& edge_replies) const;
+  /// Returns query_edges() after complete_replies(). A statement about every edge needs it.
   [[nodiscard]] EdgeReplies query_all_edges(const Command& command = nullptr) const;
 
   /// Throws AdminError if no reachable node leads within timeout.

@@ -30,6 +30,8 @@ using Clock = std::chrono::steady_clock;
 using nlohmann::json;
 
 constexpr Duration report_interval = 500ms;
+/// Below the lease, after which the key commands skip an edge.
+constexpr Duration key_reload_downtime_min = 3 * report_interval;
 /// The huge pages hold the replica and about two thirds of max_sessions at the reference profile.
 constexpr std::size_t replica_heap_size = 4U << 20U;
 constexpr std::size_t heap_size_per_session = 60U << 10U;
@@ -78,6 +80,10 @@ class EdgeDaemon {
         config_(config),
         settings_(make_settings(cluster, config)),
         is_codec_lossless_(create_game_codec(game, settings_.codec_name)->is_lossless()),
+        stream_format_(
+            fmt::format("codec={:?} and frames of {}x{} px",
+                        settings_.codec_name.empty() ? game.get_profile().default_codec_name : settings_.codec_name,
+                        game.get_profile().frame_format.width, game.get_profile().frame_format.height)),
         recorder_(config.load_log_path),
         host_monitor_(config),
         local_node_(get_tls_files(cluster.keys_directory, edge_role), 0, cluster.name),
@@ -137,6 +143,7 @@ class EdgeDaemon {
     if (now >= report_time_) {
       send_report(now);
       log_condition_changes(get_status().conditions, logged_conditions_, log_);
+      reload_keys_after_downtime(now);
     }
     if (stop_deadline_ && (now >= *stop_deadline_ || node_.get_statistics().instance_count == 0)) {
       stop_source_.request_stop();
@@ -157,6 +164,13 @@ class EdgeDaemon {
       recorder_.record_report(report, log_);
       host_monitor_.reload_core_count();
     });
+  }
+
+  /// An edge that was starting, paused or cut off may have missed a key command.
+  void reload_keys_after_downtime(TimePoint now) {
+    if (node_.get_statistics().is_ready && std::exchange(ready_time_, now) < now - key_reload_downtime_min) {
+      post_key_reload(log_, [this] { reload_keys(); });
+    }
   }
 
   void wait_for_signal() {
@@ -222,6 +236,8 @@ class EdgeDaemon {
     std::erase_if(status.last_expiring_tokens, [this](const SessionToken& token) {
       return token.expiry_unix_s <= get_unix_time<std::chrono::seconds>() && !node_.has_instance_of_key(token.key_id);
     });
+    status.configured_address = config_.address;
+    status.stream_format = stream_format_;
     status.conditions = list_conditions(status);
     return status;
   }
@@ -269,6 +285,7 @@ class EdgeDaemon {
   const EdgeConfig& config_;
   EdgeSettings settings_;
   bool is_codec_lossless_;
+  std::string stream_format_;
   EdgeRecorder recorder_;
   HostMonitor host_monitor_;
   // The tasks of log_ use the next two members until its destructor returns.
@@ -284,6 +301,7 @@ class EdgeDaemon {
   SystemRandom random_;
   EdgeNode node_;
   TimePoint report_time_;
+  TimePoint ready_time_ = distant_past;  ///< Of the last report at which the edge was ready.
   NodeConditions logged_conditions_;
   std::optional<TimePoint> stop_deadline_;
   std::stop_source stop_source_;

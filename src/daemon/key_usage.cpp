@@ -1,6 +1,8 @@
 #include "daemon/key_usage.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
+
+#include <set>
 
 #include "daemon/keys.h"
 
@@ -14,7 +16,7 @@ std::vector<std::string> list_key_uses(std::uint32_t key_id, std::int64_t issuin
     uses.push_back(fmt::format("it issued tokens until {} s ago, so with --token-lifetime {} they expire in up to {} s",
                                now_unix_s - issuing_end_unix_s, token_lifetime_s, remaining_s));
   }
-  for (const auto& [status, error] : replies) {
+  for (const auto& [status, error, failure] : replies) {
     if (!status) {
       uses.push_back("an edge did not report its tokens: " + error);
       continue;
@@ -57,6 +59,30 @@ std::optional<std::string> find_fingerprint_error(const EdgeStatus& status, cons
   return fmt::format(
       "{:?} has another secret for key {}, with fingerprint={:?}, expected {:?}: copy token_keys.toml to its machine",
       status.site.id, key.id, entry->second, expected_fingerprint);
+}
+
+std::vector<std::string> list_token_key_errors(const EdgeStatus& status, std::span<const TokenKey> keys) {
+  std::vector<std::string> errors = list_expiry_limit_errors(status, keys);
+  std::set<std::uint32_t> ids;
+  std::set<std::uint32_t> retired_ids;
+  for (const TokenKey& key : keys) {
+    (key.token_expiry_max_unix_s ? retired_ids : ids).insert(key.id);
+    if (const std::optional<std::string> fingerprint_error = find_fingerprint_error(status, key)) {
+      errors.push_back(*fingerprint_error);
+    }
+  }
+  std::set<std::uint32_t> edge_retired_ids;
+  for (const RetiredTokenKey& key : status.retired_token_keys) {
+    edge_retired_ids.insert(key.id);
+  }
+  if (!std::ranges::is_permutation(status.token_key_ids, ids) || edge_retired_ids != retired_ids) {
+    errors.push_back(fmt::format(
+        "{:?} has token_key_ids=[{}] and retired_token_keys=[{}], expected [{}] and [{}]: copy token_keys.toml to "
+        "its machine",
+        status.site.id, fmt::join(status.token_key_ids, ", "), fmt::join(edge_retired_ids, ", "), fmt::join(ids, ", "),
+        fmt::join(retired_ids, ", ")));
+  }
+  return errors;
 }
 
 }  // namespace twinrender

@@ -18,4 +18,7 @@ namespace twinrender {
 /// Returns an error if the edge reports the fingerprint of another secret for key.id.
 [[nodiscard]] std::optional<std::string> find_fingerprint_error(const EdgeStatus& status, const TokenKey& key);
 
+/// Returns one line for each difference between the edge's token keys and keys.
+[[nodiscard]] std::vector<std::string> list_token_key_errors(const EdgeStatus& status, std::span<const TokenKey> keys);
+
 }  // namespace twinrender

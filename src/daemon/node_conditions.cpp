@@ -234,6 +234,23 @@ std::string describe_removed_site(const EdgeStatus& status) {
              : "";
 }
 
+/// Debian maps a machine's own name to 127.0.1.1. An address that is written as a local one is intended.
+std::string describe_local_address(const EdgeStatus& status) {
+  if (!is_host_local(status.site.address) || status.configured_address.empty()) {
+    return "";
+  }
+  const HostAndPort configured = split_address(status.configured_address);
+  const bool is_numeric = configured.host.find(':') != std::string::npos ||
+                          configured.host.find_first_not_of("0123456789.") == std::string::npos;
+  return is_numeric || configured.host == "localhost" || configured.host.ends_with(".localhost")
+             ? ""
+             : fmt::format(
+                   "address={:?} resolves to {} on the edge's machine, which it advertises and no other machine can "
+                   "reach. "
+                   "Correct /etc/hosts or write the address as a number, and restart the edge",
+                   status.configured_address, format_address(status.site.address));
+}
+
 template <SlowCause cause>
 std::string describe_slowness(const EdgeStatus& status) {
   // Indexed by SlowCause.
@@ -298,6 +315,7 @@ constexpr auto logic_condition_types = std::to_array<ConditionType<LogicStatus>>
 constexpr auto edge_condition_types = std::to_array<ConditionType<EdgeStatus>>({
     {"site_lost", true, describe_lost_site},
     {"site_removed", true, describe_removed_site},
+    {"local_address", true, describe_local_address},
     {"slow_egress", false, describe_slowness<SlowCause::egress>},
     {"slow_receive_drops", false, describe_slowness<SlowCause::receive_drops>},
     {"slow_late_frames", false, describe_slowness<SlowCause::late_frames>},

@@ -49,6 +49,8 @@ struct LogicStatus {
   CommitLatency commit_latency;
   std::vector<Member> members;
   SiteList sites;
+  /// Of the edges that have renewed their lease within 2 s. No other edge has a working connection to the log.
+  std::vector<std::string> leased_site_ids;
 };
 
 /// The upper bounds of the freeze histograms. One more bucket holds the longer freezes.
@@ -89,13 +91,18 @@ struct EdgeStatus {
   FreezeCounts handover_freeze_counts{};
   NamedCounts missed_refresh_counts;  ///< By FreezeCause.
   NamedCounts recovery_counts;        ///< The completed ones, by AttemptReason.
+  std::string configured_address;
+  /// Describes the codec and the frame size.
+  std::string stream_format;
 
   [[nodiscard]] std::uint32_t count_sessions() const { return statistics.instance_count - statistics.twin_count; }
   /// Their clients report nothing until frames return.
   [[nodiscard]] std::uint32_t count_frozen_sessions() const {
     return statistics.feed_lag > get_tick_duration(prediction_tick_count_max) ? count_sessions() : 0;
   }
-  [[nodiscard]] bool is_ready() const { return statistics.is_ready && !statistics.is_draining; }
+  [[nodiscard]] bool is_ready() const {
+    return statistics.is_ready && !statistics.is_draining && !has_failure(conditions);
+  }
   /// The share in use of the instances or of the CPU, whichever is higher.
   [[nodiscard]] double get_load() const {
     return std::max(static_cast<double>(statistics.instance_count) / std::max(statistics.capacity, 1U), utilization);

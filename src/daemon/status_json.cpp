@@ -175,7 +175,8 @@ TWINRENDER_DEFINE_JSON(LogicStatistics, applied_tick, session_count, instance_co
                        subscribed_edge_count, applied_input_count, dropped_command_count, malformed_message_count,
                        feed_byte_count, feed_snapshot_count, peer_byte_count, entry_size_limit, deferred_share)
 TWINRENDER_DEFINE_JSON(LogicStatus, id, cluster_name, role, is_ready, cpu_seconds, certificate_expiry_unix_s,
-                       conditions, consensus, diagnostics, replica, statistics, commit_latency, members, sites)
+                       conditions, consensus, diagnostics, replica, statistics, commit_latency, members, sites,
+                       leased_site_ids)
 TWINRENDER_DEFINE_JSON(FeedStatistics, received_byte_count, snapshot_count, failover_count, malformed_message_count)
 TWINRENDER_DEFINE_JSON(EdgeStatistics, state_tick, feed_lag, is_ready, is_draining, are_migrations_paused,
                        instance_count, twin_count, incoming_overlap_count, outgoing_overlap_count,
@@ -188,7 +189,8 @@ TWINRENDER_DEFINE_JSON(RetiredTokenKey, id, token_expiry_max_unix_s)
 TWINRENDER_DEFINE_JSON(EdgeStatus, site, cluster_name, cluster_id, cpu_seconds, certificate_expiry_unix_s, utilization,
                        conditions, statistics, dropped_datagram_count, connected_feed_node_ids, token_key_ids,
                        retired_token_keys, token_key_fingerprints, last_expiring_tokens, recent_attempts,
-                       handover_freeze_counts, missed_refresh_counts, recovery_counts)
+                       handover_freeze_counts, missed_refresh_counts, recovery_counts, configured_address,
+                       stream_format)
 
 std::string format_json(const nlohmann::json& json) {
   return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);

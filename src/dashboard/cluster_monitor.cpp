@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "daemon/fleet_conditions.h"
 #include "daemon/status_json.h"
 #include "protocol/errors.h"
 #include "protocol/time.h"
@@ -69,7 +70,8 @@ void ClusterMonitor::update_snapshot() {
     config_error = error.what();
   }
   const ClusterConfig& config = cluster_->config;
-  const auto [logic_replies, edge_replies] = query_nodes();
+  auto [logic_replies, edge_replies] = query_nodes();
+  add_fleet_conditions(try_load_token_keys(config.keys_directory), edge_replies);
   const double unix_s = to_seconds(std::chrono::system_clock::now().time_since_epoch());
   nlohmann::json view = view_.update_view(unix_s, config, logic_replies, edge_replies);
   view["error"] = config_error;
@@ -80,7 +82,7 @@ void ClusterMonitor::update_snapshot() {
     snapshot.codec_name = config.edges.front().settings.codec_name;
     snapshot.frame_scale = config.edges.front().settings.frame_scale;
   }
-  for (const auto& [status, error] : edge_replies) {
+  for (const auto& [status, error, failure] : edge_replies) {
     if (status && status->is_ready()) {
       snapshot.ready_sites.push_back(status->site);
     }

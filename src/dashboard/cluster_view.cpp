@@ -49,9 +49,10 @@ json describe_sites(const ClusterConfig& config, const EdgeReplies& replies) {
 json describe_logic_nodes(const ClusterConfig& config, const LogicReplies& replies) {
   json nodes = json::array();
   for (std::size_t index = 0; index < replies.size(); ++index) {
-    const auto& [status, error] = replies[index];
+    const auto& [status, error, failure] = replies[index];
     nodes.push_back(status ? json(*status) : json{{"id", config.logic_nodes[index].id}, {"error", error}});
     nodes.back().erase("sites");
+    nodes.back().erase("leased_site_ids");
   }
   return nodes;
 }
@@ -101,7 +102,7 @@ ClusterView::HistorySample ClusterView::count_sessions(const std::optional<Logic
                                                        const EdgeReplies& replies) {
   HistorySample sample{.has_leader = leader.has_value()};
   std::uint64_t served_count = 0;
-  for (const auto& [status, error] : replies) {
+  for (const auto& [status, error, failure] : replies) {
     if (status) {
       served_count += status->count_sessions() -
                       std::min(std::max(status->statistics.stalled_session_count, status->count_frozen_sessions()),
@@ -125,7 +126,7 @@ ClusterView::HistorySample ClusterView::count_sessions(const std::optional<Logic
 
 void ClusterView::record_replies(HistorySample sample, const EdgeReplies& replies) {
   const double unix_s = sample.unix_s;
-  for (const auto& [status, error] : replies) {
+  for (const auto& [status, error, failure] : replies) {
     if (status) {
       const auto [entry, is_first_reply] = last_statuses_.try_emplace(status->site.id);
       const EdgeStatus* previous = is_first_reply ? nullptr : &entry->second;

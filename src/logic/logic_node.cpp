@@ -684,6 +684,10 @@ const SiteList& LogicNode::get_sites() const {
   return implementation_->state_.get_sites();
 }
 
+std::vector<std::string> LogicNode::list_leased_site_ids() const {
+  return implementation_->state_.list_leased_site_ids();
+}
+
 const SessionTable& LogicNode::get_sessions() const {
   return implementation_->state_.get_sessions();
 }

@@ -113,6 +113,14 @@ bool is_ipv4(const Address& address) {
   return std::equal(address.ip.begin(), address.ip.begin() + ipv4_offset, ipv4_wildcard.ip.begin());
 }
 
+bool is_host_local(const Address& address) {
+  const SocketAddress native = to_socket_address(address);
+  if (is_ipv4(address)) {
+    return address.ip[ipv4_offset] == IN_LOOPBACKNET || native.ipv4.sin_addr.s_addr == INADDR_ANY;
+  }
+  return IN6_IS_ADDR_LOOPBACK(&native.ipv6.sin6_addr) || IN6_IS_ADDR_UNSPECIFIED(&native.ipv6.sin6_addr);
+}
+
 Address get_wildcard_address(const Address& peer) {
   return is_ipv4(peer) ? ipv4_wildcard : Address{};
 }

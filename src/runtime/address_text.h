@@ -34,6 +34,8 @@ struct HostAndPort {
 [[nodiscard]] std::string format_host(const Address& address);
 
 [[nodiscard]] bool is_ipv4(const Address& address);
+/// Returns true for a loopback or a wildcard address, which no other machine can reach.
+[[nodiscard]] bool is_host_local(const Address& address);
 /// Returns the local address, with port 0, to bind a socket that sends to peer: 0.0.0.0 or the dual-stack [::].
 [[nodiscard]] Address get_wildcard_address(const Address& peer);
 

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "daemon/node_conditions.h"
+#include "runtime/address_text.h"
 
 namespace twinrender {
 namespace {
@@ -35,6 +36,23 @@ TEST(NodeConditions, blocked_worker_is_reported) {
   EXPECT_EQ(std::ranges::count(list_codes(status), "workers_blocked"), 0);
   status.statistics.blocked_worker_count = 1;
   EXPECT_EQ(std::ranges::count(list_codes(status), "workers_blocked"), 1);
+}
+
+TEST(NodeConditions, edge_whose_name_resolves_to_a_local_address_is_not_ready) {
+  const auto is_ready = [](const char* configured_address, const char* advertised_address) {
+    EdgeStatus status{.site = {.address = parse_numeric_address(advertised_address)},
+                      .statistics = {.is_ready = true},
+                      .configured_address = configured_address};
+    status.conditions = list_conditions(status);
+    return status.is_ready();
+  };
+  for (const char* address : {"127.0.1.1:7101", "[::1]:7101", "0.0.0.0:7101", "[::]:7101"}) {
+    EXPECT_FALSE(is_ready("edge-a:7101", address)) << address;
+    EXPECT_TRUE(is_ready(address, address)) << address;
+  }
+  EXPECT_TRUE(is_ready("localhost:7101", "127.0.0.1:7101"));
+  EXPECT_TRUE(is_ready("edge-a:7101", "192.0.2.1:7101"));
+  EXPECT_TRUE(is_ready("edge-a:7101", "[2001:db8::1]:7101"));
 }
 
 }  // namespace

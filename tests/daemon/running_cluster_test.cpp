@@ -116,6 +116,9 @@ TEST_F(RunningClusterTest, a_new_key_issues_tokens_only_once_every_edge_has_it) 
   config.edges.push_back({make_node_config(7011), {.site = {.id = "stopped"}}});
   write_cluster_config(config, config_path);
   EXPECT_THAT(run_command({"status"}, 1), HasSubstr("unreachable"));
+  // Another edge answers for this one, so it is not known to be down.
+  config.edges.back().admin_address = config.edges.front().admin_address;
+  write_cluster_config(config, config_path);
   run_command({"keys", "rotate"}, 1);
   EXPECT_EQ(load_token_keys(config.keys_directory).front().id, second_id);
 }

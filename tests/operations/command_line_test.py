@@ -106,16 +106,6 @@ class CommandLineTest(ProcessFixture):
             for command in ("config validate", "client-settings"):
                 self.assertIn("a client has one", self.run_command(*command.split(), expected_statuses=(2,)))
 
-    def test_known_issue_status_reports_an_edge_with_another_codec(self) -> None:
-        self.start_cluster([1])
-        self.kill_processes("b")
-        self.config_path.write_text(self.config_path.read_text() + 'codec = "lz4"')
-        self.start_node("b")
-        self.wait_until_ready(1, "a", "b")
-        output = self.run_command("status", expected_statuses=(0, 1))
-        with expect_known_failure():
-            self.assertIn("codec", output)
-
     def test_known_issue_dashboard_counts_the_last_recoveries_of_a_failed_edge(self) -> None:
         self.start_cluster([1])
         self.wait_for_service(self.start_players())

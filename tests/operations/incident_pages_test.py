@@ -58,7 +58,7 @@ class IncidentPagesTest(PageFixture):
         self.assertRegex(self.run_command("status", "--by-site", expected_statuses=(1,)),
                          r"\na +0 +0 .* 2 draining, 1 unreachable\nb ")
 
-        self.run_command("migrations", "pause", expected_statuses=(1,))
+        self.assertIn("paused on 3 edges", self.run_command("migrations", "pause"))
         wait_until(lambda: sorted(self.type_filter("paused")) == ["a", "a2", "b"])
 
     def test_report_names_a_link_outage_beside_a_drain(self) -> None:

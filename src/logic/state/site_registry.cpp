@@ -61,6 +61,16 @@ std::vector<BootId> SiteRegistry::list_lease_holders() const {
   return boot_ids;
 }
 
+std::vector<std::string> SiteRegistry::list_leased_site_ids() const {
+  std::vector<std::string> site_ids;
+  for (const auto& [site_id, record] : records_) {
+    if (!has_expired(record)) {
+      site_ids.push_back(site_id);
+    }
+  }
+  return site_ids;
+}
+
 bool SiteRegistry::has_connected_edge() const {
   return std::ranges::any_of(
       records_, [&](const auto& entry) { return get_renewal_age(entry.second) < disconnection_entry_count; });

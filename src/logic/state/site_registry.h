@@ -31,6 +31,8 @@ class SiteRegistry {
   /// Returns the last owner of each lease, unless that lease has expired and its site is removed.
   [[nodiscard]] std::vector<BootId> list_lease_holders() const;
 
+  /// Returns the ids whose lease has not expired, also those of removed sites.
+  [[nodiscard]] std::vector<std::string> list_leased_site_ids() const;
   [[nodiscard]] bool has_connected_edge() const;
   /// Omits the edges that are presumed to have stopped.
   [[nodiscard]] std::vector<BootId> list_disconnected_edges() const;
