@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "cli/decimal_options.h"
+#include "cli/fatal_error.h"
 #include "cli/standard_streams.h"
 #include "commands/lab_commands.h"
 #include "emulation/network_emulation.h"
@@ -34,7 +35,7 @@ void add_commands(CLI::App& app, CommandContext& context) {
 }
 
 int report_error(const std::exception& error, int exit_status) {
-  write_exit_message(fmt::format("error: {}\n", error.what()));
+  report_fatal_error(error.what());
   return exit_status;
 }
 

@@ -2,6 +2,7 @@
 
 #include "cli/config_option.h"
 #include "cli/decimal_options.h"
+#include "cli/fatal_error.h"
 #include "cli/video_settings.h"
 #include "daemon/daemons.h"
 #include "daemon/edge_start_check.h"
@@ -25,6 +26,7 @@ void add_node_commands(CLI::App& app, CommandContext& context, NodeHooks (*exten
   set_config_callback(*logic, [&context, id, bootstrap, data_loss, extension](const ClusterConfig& config) {
     run_logic_daemon(config, id->as<NodeId>(), bootstrap->as<bool>(), context.game, extension, data_loss->as<bool>());
   });
+  logic->parse_complete_callback([id] { log_fatal_errors_as_json({{"node_id", id->as<NodeId>()}}); });
 
   CLI::App* edge = app.add_subcommand("edge", "Run an edge site");
   edge->preparse_callback([](std::size_t) { defer_reload_signal(); });
@@ -33,6 +35,7 @@ void add_node_commands(CLI::App& app, CommandContext& context, NodeHooks (*exten
   set_config_callback(*edge, [&context, site, extension](const ClusterConfig& config) {
     run_edge_daemon(config, site->as<std::string>(), context.game, extension);
   });
+  edge->parse_complete_callback([site] { log_fatal_errors_as_json({{"site_id", site->as<std::string>()}}); });
 
   CLI::App* validate = app.add_subcommand("config", "The cluster configuration")
                            ->require_subcommand(1)

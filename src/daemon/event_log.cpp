@@ -34,14 +34,18 @@ bool write_line(std::string_view line) {
 
 }  // namespace
 
+std::string format_log_line(const char* event, const nlohmann::json& fields) {
+  // The time and the event come first, although JSON objects sort their keys.
+  return fmt::format("{{\"time\":\"{}\",\"event\":\"{}\",{}\n", format_current_time(), event,
+                     format_json(fields).substr(1));
+}
+
 struct EventLog::Writer {
   explicit Writer(nlohmann::json fields) : node_fields(std::move(fields)) {}
 
   [[nodiscard]] bool write_event(const char* event, nlohmann::json fields) const {
     fields.update(node_fields);
-    // The time and the event come first, although JSON objects sort their keys.
-    return write_line(fmt::format("{{\"time\":\"{}\",\"event\":\"{}\",{}\n", format_current_time(), event,
-                                  format_json(fields).substr(1)));
+    return write_line(format_log_line(event, fields));
   }
 
   nlohmann::json node_fields;

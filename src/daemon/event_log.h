@@ -6,6 +6,9 @@
 
 namespace twinrender {
 
+/// fields is an object with at least one key.
+[[nodiscard]] std::string format_log_line(const char* event, const nlohmann::json& fields);
+
 /// Writes one JSON line per event to standard error, on a thread that does nothing else, so that a stalled reader of
 /// the log costs only lines. All functions are thread-safe.
 class EventLog {

@@ -29,7 +29,7 @@ class CommandLineTest(ProcessFixture):
         self.assertEqual(session_id, 123)
         self.assertGreaterEqual(expiry_unix_s, start_unix_s + 699_999)
         for command in ("keys retire", "keys activate", "member add", "logic --id"):
-            self.assertIn("id=10\n", self.run_command(*command.split(), "010", expected_statuses=(2,)))
+            self.assertRegex(self.run_command(*command.split(), "010", expected_statuses=(2,)), r"id=10\b")
         self.run_program("scenario", "generate", "rush-hour", "--players", "09", "--seed", "010",
                          "--output", self.directory / "generated")
         self.assertIn("seed = 10\n", (self.directory / "generated/scenario.toml").read_text())

@@ -65,7 +65,7 @@ class IdentityTest(ProcessFixture):
         addresses = self.get_site_addresses()
         self.assertEqual(self.start_duplicate().wait(TIMEOUT_S), 2)
         for port in (12100, 12199):
-            self.assertIn(f"{self.host}:{port}", self.get_log_path("duplicate").read_text().split("error:")[1])
+            self.assertIn(f"{self.host}:{port}", self.get_log_path("duplicate").read_text().split('"exited"')[1])
         self.assertEqual(self.get_site_addresses(), addresses)
         self.wait_for_service(players)
 
