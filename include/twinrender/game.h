@@ -93,6 +93,8 @@ struct GameProfile {
   /// thread switches per frame, but a slow call delays all sessions of a worker, so it is off by default. Set it if
   /// every call takes microseconds and never blocks. See journal/renderer-pool.md.
   bool has_inline_renderers = false;
+  /// As expected_frame_cost_us, for RendererUsage::device_time.
+  std::uint32_t expected_device_cost_us = 0;
 };
 
 /// Everything that the service needs from a game. All functions are thread-safe.

@@ -56,6 +56,17 @@ void SimulatedEdge::handle_game_call(GameCall call) {
   }
 }
 
+std::unique_ptr<RendererExecutor> SimulatedEdge::start_renderer(std::unique_ptr<RendererDriver> driver) {
+  return std::make_unique<SimulatedRendererThread>(*this, get_context().scheduler, renderer_step_time_,
+                                                   std::move(driver));
+}
+
+void SimulatedEdge::wake_worker(std::size_t worker_index) {
+  Worker& worker = workers_.at(worker_index);
+  worker.wake_time = std::min(worker.wake_time, std::max(read_clock(), worker.busy_end_time));
+  set_timer(worker.wake_time);
+}
+
 void SimulatedEdge::handle_start() {
   const TimePoint now = read_clock();
   const std::vector<DatagramSender*> senders(settings_.worker_count, this);
@@ -128,15 +139,18 @@ void SimulatedEdge::run_worker(std::size_t worker_index, TimePoint now) {
   send_count_ = 0;
   send_delay_ = render_time > batch_duration_max ? render_time : Duration{};
   const std::size_t frame_count = node_->poll_worker(worker_index, now, batch_size);
-  // A tick that the frame rate omits sends nothing.
-  const Duration busy_time = render_time * static_cast<std::int64_t>(std::min(frame_count, send_count_)) +
-                             get_wall_time(datagram_cost_sum_ + advance_cost_sum_);
+  // A tick that the frame rate omits sends nothing, and a pooled renderer's frame leaves after its tick.
+  const std::size_t sent_frame_count =
+      game_.get_profile().has_inline_renderers ? std::min(frame_count, send_count_) : send_count_;
+  const Duration busy_time =
+      render_time * static_cast<std::int64_t>(sent_frame_count) + get_wall_time(datagram_cost_sum_ + advance_cost_sum_);
   node_->record_busy_time(worker_index, busy_time);
   if (const Duration throttled_time = host_.use_cpu(get_context().scheduler.get_time(),
                                                     probe_time + std::chrono::round<Duration>(busy_time * cpu_share_));
       throttled_time > Duration{}) {
     stall(throttled_time);
   }
+  worker.busy_end_time = now + busy_time;
   worker.wake_time = frame_count == batch_size ? now + busy_time : std::max(now + busy_time, worker.poll_time);
 }
 

@@ -5,6 +5,7 @@
 #include "simulator/feed_link.h"
 #include "simulator/simulated_host.h"
 #include "simulator/simulated_logic_node.h"
+#include "simulator/simulated_renderer_thread.h"
 #include "simulator/throwing_game.h"
 
 namespace twinrender {
@@ -35,6 +36,11 @@ class SimulatedEdge final : public SimulatedServer, private DatagramSender, priv
   void set_frame_cost(Duration frame_cost) { frame_cost_ = frame_cost; }
   /// Of each Renderer::advance() call, which is otherwise free.
   void set_advance_cost(Duration advance_cost) { advance_cost_ = advance_cost; }
+  /// Each step of a pooled renderer then first blocks its thread for the result, instead of no time.
+  void set_renderer_step_time(SimulatedRendererThread::StepTime step_time) {
+    renderer_step_time_ = std::move(step_time);
+  }
+  void set_memory(const HostMemory& memory) { memory_ = memory; }
   /// While it is set, every instance's call of that function throws.
   void set_throwing_call(std::optional<GameCall> call);
   [[nodiscard]] bool has_throwing_call() const { return throwing_call_.has_value(); }
@@ -61,6 +67,7 @@ class SimulatedEdge final : public SimulatedServer, private DatagramSender, priv
     TimePoint wake_time;
     TimePoint poll_time;  ///< The next regular wake-up.
     std::deque<std::pair<Address, Bytes>> socket;
+    TimePoint busy_end_time;
   };
 
   void handle_start() override;
@@ -74,6 +81,9 @@ class SimulatedEdge final : public SimulatedServer, private DatagramSender, priv
   [[nodiscard]] std::uint64_t measure_send_queue(std::size_t /*worker_index*/) override {
     return take_sample().queued_byte_count / workers_.size();
   }
+  [[nodiscard]] HostMemory get_memory() const override { return memory_; }
+  [[nodiscard]] std::unique_ptr<RendererExecutor> start_renderer(std::unique_ptr<RendererDriver> driver) override;
+  void wake_worker(std::size_t worker_index) override;
   void handle_game_call(GameCall call);
   void follow_spare_targets();
   /// Answers requests within EdgeNode::get_handshake_load().
@@ -87,6 +97,8 @@ class SimulatedEdge final : public SimulatedServer, private DatagramSender, priv
   Duration advance_cost_{};
   double cpu_share_ = 1;
   SimulatedHost host_;
+  HostMemory memory_;
+  SimulatedRendererThread::StepTime renderer_step_time_ = [](RendererStep) { return Duration{}; };
   /// Of the current run_worker() call.
   Duration datagram_cost_sum_{};
   Duration advance_cost_sum_{};

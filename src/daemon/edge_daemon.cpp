@@ -95,10 +95,7 @@ class EdgeDaemon {
         node_(Clock::now(), settings_, game, get_senders(workers_), feed_network_, random_),
         report_time_(Clock::now() + report_interval),
         admin_server_(resolve_own_address(config.admin_address), load_admin_secret(cluster.keys_directory),
-                      make_routes()) {
-    host_monitor_.get_renderer_factory().measure_creation(game, settings_.get_renderer_settings(),
-                                                          settings_.max_sessions);
-  }
+                      make_routes()) {}
 
   void run() {
     log_.log_event("started", {{"address", config_.address}, {"admin_address", config_.admin_address}});
@@ -140,6 +137,9 @@ class EdgeDaemon {
     if (node_.get_site_registration().ownership == SiteOwnership::duplicate) {
       throw InputError(describe_site_conflict(get_status()));
     }
+    if (const std::optional<std::string> failure = node_.get_renderer_start_failure()) {
+      throw std::runtime_error(describe_start_failure(settings_, *failure));
+    }
     if (now >= report_time_) {
       send_report(now);
       log_condition_changes(get_status().conditions, logged_conditions_, log_);
@@ -162,7 +162,7 @@ class EdgeDaemon {
         [this, unix_us = report.unix_us, load = report.load] { recorder_.write_load_row(unix_us, load); });
     report_tasks_.post_task([this, report = std::move(report)] {
       recorder_.record_report(report, log_);
-      host_monitor_.reload_core_count();
+      host_monitor_.reload_limits();
     });
   }
 

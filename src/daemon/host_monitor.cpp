@@ -19,8 +19,9 @@ HostMonitor::HostMonitor(const EdgeConfig& config)
                            ? config.egress_mbit_per_s
                            : find_link_mbit_per_s(resolve_own_address(config.get_bind_address()))) {}
 
-void HostMonitor::reload_core_count() {
+void HostMonitor::reload_limits() {
   core_count_ = measure_core_count();
+  renderer_threads_.reload_memory();
 }
 
 Duration HostMonitor::read_cpu_time() const {

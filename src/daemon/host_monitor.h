@@ -3,12 +3,12 @@
 #include <deque>
 
 #include "daemon/cluster_config.h"
-#include "daemon/renderer_factory.h"
+#include "daemon/renderer_threads.h"
 #include "daemon/worker_loop.h"
 
 namespace twinrender {
 
-/// Supplies an edge's admission with the measurements of its process and its sockets.
+/// Supplies an edge's admission with the measurements of its process and its sockets, and runs its renderers.
 class HostMonitor final : public EdgeHost {
  public:
   explicit HostMonitor(const EdgeConfig& config);
@@ -16,24 +16,25 @@ class HostMonitor final : public EdgeHost {
   /// Precedes the calls of EdgeHost's functions, which workers outlives.
   void set_workers(std::deque<WorkerLoop>& workers) { workers_ = &workers; }
 
-  /// Reads the CPU affinity and quota again. It may block, and may run on any thread.
-  void reload_core_count();
+  /// Reads the CPU affinity, the quota and the memory again. It may block, and may run on any thread.
+  void reload_limits();
   /// Returns the configured bandwidth, or else the interface's speed if it reports one.
   [[nodiscard]] std::optional<double> get_link_mbit_per_s() const { return link_mbit_per_s_; }
   [[nodiscard]] HostSample take_sample() const override;
   [[nodiscard]] Duration read_cpu_time() const override;
   [[nodiscard]] TimePoint read_work_clock() const override { return std::chrono::steady_clock::now(); }
   [[nodiscard]] std::uint64_t measure_send_queue(std::size_t worker_index) override;
-  [[nodiscard]] std::unique_ptr<Renderer> create_renderer(const Game& game, const RendererSettings& settings) override {
-    return renderer_factory_.create_renderer(game, settings);
+  [[nodiscard]] HostMemory get_memory() const override { return renderer_threads_.get_memory(); }
+  [[nodiscard]] std::unique_ptr<RendererExecutor> start_renderer(std::unique_ptr<RendererDriver> driver) override {
+    return renderer_threads_.start_thread(std::move(driver));
   }
-  [[nodiscard]] RendererFactory& get_renderer_factory() { return renderer_factory_; }
+  void wake_worker(std::size_t worker_index) override { (*workers_)[worker_index].wake_up(); }
 
  private:
   std::deque<WorkerLoop>* workers_ = nullptr;
   std::atomic<double> core_count_;
   std::optional<double> link_mbit_per_s_;
-  RendererFactory renderer_factory_;
+  RendererThreads renderer_threads_;
 };
 
 }  // namespace twinrender

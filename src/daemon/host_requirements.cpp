@@ -55,6 +55,52 @@ double read_cpu_quota(const fs::path& directory) {
   return has_quota ? quota_us / period_us : std::numeric_limits<double>::infinity();
 }
 
+/// Returns the number after name, which starts a line of the file.
+std::optional<double> read_named_value(const fs::path& path, std::string_view name) {
+  std::ifstream file(path);
+  for (std::string word; file >> word; file.ignore(std::numeric_limits<std::streamsize>::max(), '\n')) {
+    if (double value = 0; word == name && file >> value) {
+      return value;
+    }
+  }
+  return std::nullopt;
+}
+
+/// Returns the bytes that the cgroup in directory has left without its page cache, or infinity if it has no limit.
+double read_available_memory(const fs::path& directory) {
+  const fs::path statistics_path = directory / "memory.stat";
+  if (double limit = 0; std::ifstream(directory / "memory.max") >> limit) {
+    return std::max(limit - read_named_value(statistics_path, "anon").value_or(0) -
+                        read_named_value(statistics_path, "shmem").value_or(0),
+                    0.0);
+  }
+  if (double limit = 0; std::ifstream(directory / "memory.limit_in_bytes") >> limit) {
+    return std::max(limit - read_named_value(statistics_path, "total_rss").value_or(0) -
+                        read_named_value(statistics_path, "total_shmem").value_or(0),
+                    0.0);
+  }
+  return std::numeric_limits<double>::infinity();
+}
+
+/// Returns the directories of this process's cgroups for controller, v1 or v2, and of their ancestors.
+std::vector<fs::path> list_cgroups(const fs::path& root, const std::string& controller) {
+  std::vector<fs::path> directories;
+  std::ifstream groups(root / "proc/self/cgroup");
+  for (std::string line; std::getline(groups, line);) {
+    // A line is "ID:CONTROLLERS:PATH". cgroup v2 lists no controllers.
+    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
+    if (fields.size() < 3 || !(fields[1].empty() || absl::StrContains("," + fields[1] + ",", "," + controller + ","))) {
+      continue;
+    }
+    // The first component of the path is "/", which stands for the hierarchy's root.
+    fs::path directory = root / "sys/fs/cgroup" / fields[1];
+    for (const fs::path& component : fs::path(fields[2])) {
+      directories.push_back(directory /= component.relative_path());
+    }
+  }
+  return directories;
+}
+
 }  // namespace
 
 std::vector<ResourceWarning> list_resource_warnings(const EdgeSettings& settings, const HostResources& host,
@@ -89,21 +135,23 @@ std::vector<ResourceWarning> list_resource_warnings(const EdgeSettings& settings
 
 double measure_core_count(const fs::path& root) {
   auto core_count = static_cast<double>(count_available_cores());
-  std::ifstream groups(root / "proc/self/cgroup");
-  for (std::string line; std::getline(groups, line);) {
-    // A line is "ID:CONTROLLERS:PATH". cgroup v2 lists no controllers.
-    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
-    if (fields.size() < 3 || !(fields[1].empty() || absl::StrContains("," + fields[1] + ",", ",cpu,"))) {
-      continue;
-    }
-    // The first component of the path is "/", which stands for the hierarchy's root.
-    fs::path directory = root / "sys/fs/cgroup" / fields[1];
-    for (const fs::path& component : fs::path(fields[2])) {
-      directory /= component.relative_path();
-      core_count = std::min(core_count, read_cpu_quota(directory));
-    }
+  for (const fs::path& directory : list_cgroups(root, "cpu")) {
+    core_count = std::min(core_count, read_cpu_quota(directory));
   }
   return core_count;
+}
+
+HostMemory measure_memory(const fs::path& root) {
+  HostMemory memory;
+  if (const std::optional<double> available_kib = read_named_value(root / "proc/meminfo", "MemAvailable:")) {
+    memory.available_bytes = 1024 * *available_kib;
+  }
+  for (const fs::path& directory : list_cgroups(root, "memory")) {
+    memory.available_bytes = std::min(memory.available_bytes, read_available_memory(directory));
+  }
+  memory.resident_bytes =
+      static_cast<std::uint64_t>(1024 * read_named_value(root / "proc/self/status", "RssAnon:").value_or(0));
+  return memory;
 }
 
 std::optional<double> find_link_mbit_per_s(const Address& bind_address, const fs::path& root) {

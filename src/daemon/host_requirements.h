@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "edge/edge_settings.h"
+#include "edge/work_totals.h"
 
 namespace twinrender {
 
@@ -26,6 +27,8 @@ struct ResourceWarning {
 
 /// Returns the cores that this process's affinity and the quotas of its cgroups, v1 or v2, allow.
 [[nodiscard]] double measure_core_count(const std::filesystem::path& root = "/");
+/// The available memory is the least that the machine and the limits of this process's cgroups leave.
+[[nodiscard]] HostMemory measure_memory(const std::filesystem::path& root = "/");
 /// Returns the speed of the interface that has bind_address. For a wildcard, it returns the sum over all interfaces.
 [[nodiscard]] std::optional<double> find_link_mbit_per_s(const Address& bind_address,
                                                          const std::filesystem::path& root = "/");

@@ -2,8 +2,6 @@
 
 #include <sys/socket.h>
 
-#include <thread>
-
 #include "runtime/system_random.h"
 
 namespace twinrender {
@@ -52,8 +50,17 @@ void WorkerLoop::run(EdgeNode& node, const std::stop_token& stop_token, const st
         while (Clock::now() < now + probe_time) {
         }
       }
-      std::this_thread::sleep_until(now + idle_time);
+      wait_for_poll(node, poll_time);
     }
+  }
+}
+
+void WorkerLoop::wait_for_poll(EdgeNode& node, TimePoint poll_time) {
+  while (Clock::now() < poll_time && completion_signal_.wait_until(poll_time)) {
+    const TimePoint start_time = Clock::now();
+    node.send_completed_frames(worker_index_, start_time);
+    socket_->flush();
+    node.record_busy_time(worker_index_, Clock::now() - start_time);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <functional>
 #include <stop_token>
 
+#include "daemon/wake_signal.h"
 #include "edge/edge_node.h"
 #include "runtime/udp_socket.h"
 
@@ -24,6 +25,8 @@ class WorkerLoop final : public DatagramSender {
   /// and block on their socket while they are idle.
   void run(EdgeNode& node, const std::stop_token& stop_token, const std::function<void()>& poll_site);
   void send_segments(const Address& destination, ByteView data, std::size_t segment_size) override;
+  /// See EdgeHost::wake_worker().
+  void wake_up() { completion_signal_.notify(); }
   /// Thread-safe.
   [[nodiscard]] std::uint64_t count_dropped_datagrams() const;
   [[nodiscard]] const UdpSocket& get_socket() const { return *socket_; }
@@ -36,6 +39,8 @@ class WorkerLoop final : public DatagramSender {
  private:
   /// Returns true if frames are still due.
   bool run_pass(EdgeNode& node, const std::function<void()>& poll_site);
+  /// Sleeps until poll_time, except to send the frames that renderers complete meanwhile.
+  void wait_for_poll(EdgeNode& node, TimePoint poll_time);
   /// Answers requests within EdgeNode::get_handshake_load(). The kernel drops those that its buffer cannot hold.
   void answer_handshakes(EdgeNode& node);
   void pass_datagram(EdgeNode& node, const Address& source, MutableByteView datagram) const;
@@ -51,6 +56,7 @@ class WorkerLoop final : public DatagramSender {
   TimePoint next_handshake_time_;
   Duration handshake_time_{};
   Counter probe_ns_;
+  WakeSignal completion_signal_;
   /// Of the last datagram or frame.
   TimePoint activity_time_;
 };

@@ -1,7 +1,8 @@
 #pragma once
 
+#include "edge/renderers/renderer_driver.h"
 #include "edge/work_totals.h"
-#include "twinrender/game.h"
+#include "protocol/errors.h"
 
 namespace twinrender {
 
@@ -18,10 +19,15 @@ class EdgeHost {
   [[nodiscard]] virtual TimePoint read_work_clock() const { return {}; }
   /// Passes the worker's datagrams to the kernel, and returns how many bytes wait there. Runs on that worker's thread.
   [[nodiscard]] virtual std::uint64_t measure_send_queue(std::size_t /*worker_index*/) { return 0; }
-  /// Returns a renderer of game, which may load on another thread. Runs on the thread of the worker that will call it.
-  [[nodiscard]] virtual std::unique_ptr<Renderer> create_renderer(const Game& game, const RendererSettings& settings) {
-    return game.create_renderer(settings);
+  /// Runs on worker 0's thread.
+  [[nodiscard]] virtual HostMemory get_memory() const { return {}; }
+  /// Attaches driver to its slot, and runs its steps outside the workers until the last. Throws std::system_error if
+  /// resources are lacking. Runs on worker 0's thread, and never for a game with inline renderers.
+  [[nodiscard]] virtual std::unique_ptr<RendererExecutor> start_renderer(std::unique_ptr<RendererDriver> /*driver*/) {
+    throw InvariantError("this host requires GameProfile::has_inline_renderers");
   }
+  /// Has the worker call EdgeNode::send_completed_frames() without waiting for its next poll. Runs on any thread.
+  virtual void wake_worker(std::size_t /*worker_index*/) {}
 };
 
 }  // namespace twinrender

@@ -27,7 +27,11 @@ EdgeNode::EdgeNode(TimePoint now, EdgeSettings settings, const Game& game,
       stalls_(settings_.site.position, boot_id_, settings_.poll_interval),
       lag_monitor_(feed_, view_),
       table_(feed_, settings_.worker_count),
-      site_admission_({settings_, game.get_profile(), boot_id_, feed_, view_, lag_monitor_, table_, workers_, random}),
+      renderer_pool_(game.get_profile().has_inline_renderers
+                         ? nullptr
+                         : std::make_unique<RendererPool>(settings_, game, exchange_.renderer_failures)),
+      site_admission_({settings_, game.get_profile(), boot_id_, feed_, view_, lag_monitor_, table_, workers_, random,
+                       renderer_pool_.get()}),
       handshake_server_(settings_.token_keys, site_admission_, *datagram_senders.front(), random),
       maintenance_time_(now),
       load_sample_time_(now) {
@@ -37,6 +41,10 @@ EdgeNode::EdgeNode(TimePoint now, EdgeSettings settings, const Game& game,
   for (DatagramSender* sender : datagram_senders) {
     workers_.add_worker(std::make_unique<RenderWorker>(settings_, game, handshake_server_.get_cookie_secret(), *sender,
                                                        exchange_, *host_));
+  }
+  if (!renderer_pool_) {
+    // Rejects invalid renderer settings at start-up instead of at the first admission.
+    std::ignore = game.create_renderer(settings_.get_renderer_settings());
   }
 }
 
@@ -60,6 +68,9 @@ void EdgeNode::poll(TimePoint now, std::int64_t now_unix_s) {
     handshake_server_.get_session_closer().submit_commands(now, feed_, boot_id_, view_.get_state_tick());
   }
   const bool is_maintenance_due = now - maintenance_time_ >= maintenance_interval;
+  if (renderer_pool_ && (is_maintenance_due || renderer_pool_->has_requests())) {
+    renderer_pool_->update(now, site_admission_.get_pool_limits(), *host_);
+  }
   if (is_maintenance_due) {
     run_maintenance(now);
   }
@@ -189,6 +200,9 @@ EdgeStatistics EdgeNode::get_statistics() const {
       .feed = feed_.get_statistics(),
       .site_registration = registrar_.get_registration()};
   site_admission_.fill_statistics(statistics);
+  if (renderer_pool_) {
+    renderer_pool_->fill_statistics(statistics);
+  }
   return statistics;
 }
 

@@ -30,6 +30,10 @@ class EdgeNode {
   /// Renders up to frame_count_max due frames, and returns their number. Call it again at once if that is
   /// frame_count_max.
   std::size_t poll_worker(std::size_t worker_index, TimePoint now, std::size_t frame_count_max);
+  /// Encodes and sends the frames that pooled renderers have completed. poll_worker() does so too.
+  void send_completed_frames(std::size_t worker_index, TimePoint now) {
+    workers_.get_worker(worker_index).send_completed_frames(now);
+  }
   /// Reports time that the worker's thread spent outside its sleep. Admission derives the cost of a session from it.
   void record_busy_time(std::size_t worker_index, Duration busy_time);
   /// host outlives this object. Without one, admission knows only the workers' busy time.
@@ -58,6 +62,10 @@ class EdgeNode {
   }
 
   [[nodiscard]] const SiteRegistration& get_site_registration() const { return registrar_.get_registration(); }
+  /// See RendererPool::get_start_failure().
+  [[nodiscard]] std::optional<std::string> get_renderer_start_failure() const {
+    return renderer_pool_ ? renderer_pool_->get_start_failure() : std::nullopt;
+  }
   [[nodiscard]] const StallAggregator& get_stalls() const { return stalls_; }
   [[nodiscard]] EdgeStatistics get_statistics() const;
   /// Returns the load since the last call. A call within 100 ms of the last repeats its utilization.
@@ -89,6 +97,8 @@ class EdgeNode {
   FeedLagMonitor lag_monitor_;
   WorkerExchange exchange_;
   InstanceTable table_;
+  /// Null for a game with inline renderers. The workers detach from its slots before its destruction.
+  std::unique_ptr<RendererPool> renderer_pool_;
   WorkerPool workers_;
   SiteAdmission site_admission_;
   HandshakeServer handshake_server_;

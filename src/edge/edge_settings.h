@@ -53,6 +53,8 @@ struct EdgeSettings {
   /// A RendererSettings::defect, or "hidden_state" to corrupt the replica outside the view. For tests of the gate.
   std::string defect;
   LeaseDurations lease_durations;
+  /// The RendererPool keeps up to this many renderers ready, half of them for recoveries.
+  std::uint32_t spare_renderer_count = 48;
 
   [[nodiscard]] RendererSettings get_renderer_settings() const {
     return {site.id, render_extra_cost, defect == hidden_state_defect ? "" : defect, render_serial_cost};

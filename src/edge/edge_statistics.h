@@ -21,8 +21,13 @@ struct EdgeStatistics {
   std::string capacity_limit;                ///< See CapacityEstimate::limit_name.
   std::uint32_t limited_instance_count = 0;  ///< Instances whose frame rate the edge has lowered.
   std::uint32_t blocked_worker_count = 0;    ///< See WorkerRegulator::is_blocked().
-  std::string slow_cause;                    ///< One of slow_cause_names, or empty while the edge is healthy.
-  double slow_score = 0;                     ///< See HealthMonitor::get_score().
+  /// The RendererPool's spare renderers, and those whose load or destruction may never end.
+  std::uint32_t ready_renderer_count = 0;
+  std::uint32_t loading_renderer_count = 0;
+  std::uint32_t overdue_renderer_count = 0;
+  std::uint64_t renderer_memory_bytes = 0;  ///< As reported, or of their child processes.
+  std::string slow_cause;                   ///< One of slow_cause_names, or empty while the edge is healthy.
+  double slow_score = 0;                    ///< See HealthMonitor::get_score().
   std::uint64_t slow_period_count = 0;
   std::uint64_t rendered_frame_count = 0;
   std::uint64_t predicted_frame_count = 0;
@@ -42,9 +47,11 @@ struct SiteLoadSample {
   double utilization = 0;
 };
 
-/// An exception of a renderer or an encoder, which has ended its instance.
+/// The failure of a renderer or an encoder, which has ended its instance.
 struct RendererFailure {
-  SessionId session_id = 0;
+  static constexpr std::size_t message_size_max = 1024;
+
+  SessionId session_id = 0;  ///< 0 for a spare renderer.
   std::string message;
 };
 

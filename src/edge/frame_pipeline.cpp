@@ -11,6 +11,8 @@ constexpr std::uint64_t ungranted_frame_count = 4;
 constexpr TickCount advanced_tick_count_max = 5;
 /// A twin waits this many ticks for the pose history, then warms up without it.
 constexpr std::uint32_t pose_history_wait_tick_count = 30;
+/// A renderer that has completed a frame fails once it has refused this many ticks in succession.
+constexpr std::uint32_t refused_tick_count_max = 60;
 /// A worker counts as late for lateness_memory after a frame has waited for longer than wait_time_max.
 constexpr Duration wait_time_max = 10ms;
 constexpr Duration lateness_memory = 250ms;
@@ -20,7 +22,7 @@ constexpr Duration lateness_memory = 250ms;
 FramePipeline::FramePipeline(InstanceRecord& record, WorkerContext& context) : context_(context), record_(record) {
   run_game_code(context_, record_, [&] {
     encoder_.emplace(context);
-    renderer_.emplace(context);
+    renderer_.emplace(record, context);
   });
 }
 
@@ -107,6 +109,9 @@ bool FramePipeline::try_submit_frame(TimePoint now, Tick tick, Duration wait_tim
   if (session == nullptr) {
     return false;
   }
+  if (renderer_tick_ != 0 && !try_accept_tick()) {
+    return false;
+  }
   const PoseSample& pose = schedule_.get_pose();
   const Tick previous_state_tick = schedule_.get_recorded_state_tick();
   schedule_.record_frame(state->state_tick);
@@ -126,12 +131,21 @@ bool FramePipeline::try_submit_frame(TimePoint now, Tick tick, Duration wait_tim
   FrameHeader header{tick, state->state_tick, state_hash, session->input_sequence, session->input_digest, pose};
   header.is_session_resumed = session->incarnation_start.is_resumption();
   header.edge_delay_ms = to_saturated_ms(wait_time);
-  renderer_->submit_frame(scene, header, encoder_->get_frame_needs(tick));
+  renderer_->submit_frame(now, scene, header, encoder_->get_frame_needs(tick));
   return true;
 }
 
-std::optional<CompletedFrame> FramePipeline::take_completed_frame() {
-  std::optional<CompletedFrame> frame = renderer_ ? renderer_->take_completed_frame() : std::nullopt;
+bool FramePipeline::try_accept_tick() {
+  preparation_phase_ = StreamPhase::warming_up;
+  refused_tick_count_ = renderer_->try_accept_tick() ? 0 : refused_tick_count_ + 1;
+  if (frame_count_ > 0 && refused_tick_count_ >= refused_tick_count_max) {
+    throw std::runtime_error(fmt::format("the renderer has completed no frame for {} ticks", refused_tick_count_));
+  }
+  return refused_tick_count_ == 0;
+}
+
+std::optional<CompletedFrame> FramePipeline::take_completed_frame(TimePoint now) {
+  std::optional<CompletedFrame> frame = renderer_ ? renderer_->take_completed_frame(now) : std::nullopt;
   if (frame) {
     const bool should_grant = ++frame_count_ > ungranted_frame_count || record_.role != StreamRole::twin;
     frame->header.is_granted = should_grant && record_.try_grant();
@@ -154,10 +168,14 @@ std::uint32_t FramePipeline::count_missing_warmup_ticks() const {
 }
 
 std::uint32_t FramePipeline::get_ready_delay_ms() const {
-  if (get_phase() != StreamPhase::warming_up) {
+  const StreamPhase phase = get_phase();
+  const bool has_estimate =
+      phase == StreamPhase::warming_up || (phase == StreamPhase::loading && record_.load_delay_ms > 0);
+  if (!has_estimate) {
     return 0;
   }
-  return static_cast<std::uint32_t>(get_tick_duration(count_missing_warmup_ticks() + 1) / 1ms);
+  const auto warmup_ms = static_cast<std::uint32_t>(get_tick_duration(count_missing_warmup_ticks() + 1) / 1ms);
+  return warmup_ms + (phase == StreamPhase::loading ? record_.load_delay_ms.load() : 0);
 }
 
 void FramePipeline::advance_skipped_ticks(const Scene& scene, Tick previous_state_tick) {
@@ -188,7 +206,7 @@ bool FramePipeline::try_finish_replay(const Scene& scene) {
   const bool is_history_pending =
       replay_ ? !replay_->has_ended()
               : renderer_tick_ == 0 && history_wait_tick_count_++ < pose_history_wait_tick_count;
-  const bool is_ready = renderer_->is_ready();
+  const bool is_ready = renderer_->poll_readiness();
   preparation_phase_ = is_ready ? StreamPhase::warming_up : StreamPhase::loading;
   // A player without a working stream waits for no history.
   if (!is_ready || (is_history_pending && record_.role == StreamRole::twin)) {
@@ -199,9 +217,10 @@ bool FramePipeline::try_finish_replay(const Scene& scene) {
 }
 
 void FramePipeline::replay_poses() {
-  if (renderer_->is_ready()) {
+  if (renderer_->poll_readiness()) {
     replay_->advance_renderer(*renderer_, context_.replay_budget);
-    context_.has_pending_replay |= !replay_->has_ended() && context_.replay_budget.is_exhausted();
+    context_.has_pending_replay |=
+        !replay_->has_ended() && (context_.replay_budget.is_exhausted() || !renderer_->can_advance());
   }
 }
 
@@ -214,6 +233,7 @@ void FramePipeline::continue_replay() {
 void FramePipeline::release_renderer() {
   replay_.reset();
   run_game_code(context_, record_, [&] { renderer_.reset(); });
+  record_.is_renderer_released = true;
 }
 
 }  // namespace twinrender

@@ -33,8 +33,9 @@ class FramePipeline {
 
   /// Passes the pending tick to the renderer if it is due. wait_time is how long it has been due.
   [[nodiscard]] TickOutcome run_tick(TimePoint now, Duration wait_time);
-  /// Returns the oldest completed frame. Its image is valid until the worker's next run_tick().
-  [[nodiscard]] std::optional<CompletedFrame> take_completed_frame();
+  /// Returns the oldest completed frame. Its image is valid until the worker's next run_tick(). Throws the
+  /// renderer's failure.
+  [[nodiscard]] std::optional<CompletedFrame> take_completed_frame(TimePoint now);
   /// See FrameEncoder::encode_payload().
   [[nodiscard]] MutableByteView encode_payload(const CompletedFrame& frame, const StreamStatus& status);
   /// Replays further past poses within the worker's ReplayBudget.
@@ -56,6 +57,8 @@ class FramePipeline {
 
  private:
   [[nodiscard]] bool try_submit_frame(TimePoint now, Tick tick, Duration wait_time);
+  /// Returns false while the renderer is behind. Throws std::runtime_error once it counts as hung.
+  [[nodiscard]] bool try_accept_tick();
   [[nodiscard]] std::uint32_t count_missing_warmup_ticks() const;
   /// Passes the ticks between the renderer's previous scene and scene to Renderer::advance, so that its temporal state
   /// does not depend on the frame rate.
@@ -75,6 +78,7 @@ class FramePipeline {
   std::unique_ptr<PoseReplay> replay_;  ///< Null from the renderer's first live scene on.
   std::uint32_t history_wait_tick_count_ = 0;
   std::uint32_t warmup_tick_count_ = 0;
+  std::uint32_t refused_tick_count_ = 0;  ///< In succession.
   std::uint64_t frame_count_ = 0;
   Tick renderer_tick_ = 0;  ///< Of the renderer's latest live scene, or 0.
   FrameSchedule schedule_;

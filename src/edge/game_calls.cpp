@@ -5,14 +5,12 @@
 namespace twinrender {
 namespace {
 
-constexpr std::size_t failure_message_size_max = 1024;
-
 void record_renderer_failure(WorkerContext& context, InstanceRecord& record, std::string_view message) {
   if (!record.has_renderer_failed.exchange(true)) {
     record.mark_ended();
     context.counters.renderer_failures.add(1);
     context.exchange.renderer_failures.push(
-        {record.identity.session_id, std::string(message.substr(0, failure_message_size_max))});
+        {record.identity.session_id, std::string(message.substr(0, RendererFailure::message_size_max))});
   }
 }
 

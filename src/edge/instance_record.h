@@ -7,6 +7,8 @@
 
 namespace twinrender {
 
+class RendererSlot;
+
 enum class InstanceState : std::uint8_t {
   reserved,  ///< May be dropped under pressure.
   granted,   ///< The client may switch to it, so it counts as served.
@@ -39,6 +41,15 @@ struct InstanceRecord {
   /// Publishes rejection, which the control thread writes at most once.
   std::atomic<bool> is_rejected = false;
   StreamEnd rejection;
+  /// Publishes renderer_slot, which the RendererPool writes at most once.
+  std::atomic<bool> has_renderer_slot = false;
+  /// The worker has ended its use of renderer_slot, or will never start it.
+  std::atomic<bool> is_renderer_released = false;
+  /// How long the RendererPool expects to take until has_renderer_slot.
+  std::atomic<std::uint32_t> load_delay_ms = 0;
+  /// See StreamStatus. It starts at the median of the site.
+  std::atomic<std::uint8_t> render_latency_ms = 0;
+  std::shared_ptr<RendererSlot> renderer_slot;
 
   /// Returns false if the instance has ended. A grant and a drop exclude each other.
   bool try_grant() {

@@ -49,7 +49,7 @@ void PoseReplay::follow_scene(const Scene& scene) {
 }
 
 void PoseReplay::advance_renderer(InstanceRenderer& renderer, ReplayBudget& budget) {
-  for (; tick_ != 0 && !has_ended() && !budget.is_exhausted(); poses_.pop_front()) {
+  for (; tick_ != 0 && !has_ended() && !budget.is_exhausted() && renderer.can_advance(); poses_.pop_front()) {
     const Tick tick = tick_ - poses_.size();
     budget.advance_renderer(renderer, {tick, std::min(tick, state_tick_), poses_.front(), &avatar_});
   }

@@ -38,7 +38,8 @@ class PoseReplay {
   /// Makes the poses end before scene.tick, which must not decrease. The ticks since the previous call get that call's
   /// pose, unless the replay has ended.
   void follow_scene(const Scene& scene);
-  /// Passes the oldest poses to renderer while budget lasts. It has no effect before the first follow_scene().
+  /// Passes the oldest poses to renderer while budget lasts and renderer keeps up. It has no effect before the first
+  /// follow_scene().
   void advance_renderer(InstanceRenderer& renderer, ReplayBudget& budget);
   [[nodiscard]] bool has_ended() const { return poses_.empty(); }
 

@@ -201,19 +201,23 @@ void RenderInstance::report_attempt(TimePoint now, AttemptSummary summary) {
   }
 }
 
-void RenderInstance::run_tick(TimePoint now, Duration wait_time) {
-  if (pipeline_.run_tick(now, wait_time) == TickOutcome::no_frame) {
+bool RenderInstance::run_tick(TimePoint now, Duration wait_time) {
+  const TickOutcome outcome = pipeline_.run_tick(now, wait_time);
+  if (outcome == TickOutcome::no_frame) {
     send_status(now);
   }
   send_completed_frames(now);
+  return outcome != TickOutcome::omitted;
 }
 
 void RenderInstance::send_completed_frames(TimePoint now) {
-  while (const std::optional<CompletedFrame> frame = pipeline_.take_completed_frame()) {
-    run_game_code(context_, *record_, [&] {
-      downlink_.send_frame(now, frame->header.tick, pipeline_.encode_payload(*frame, get_status(now)));
-    });
-  }
+  run_game_code(context_, *record_, [&] {
+    while (const std::optional<CompletedFrame> frame = pipeline_.take_completed_frame(now)) {
+      if (!record_->has_renderer_failed) {
+        downlink_.send_frame(now, frame->header.tick, pipeline_.encode_payload(*frame, get_status(now)));
+      }
+    }
+  });
 }
 
 StreamStatus RenderInstance::get_status(TimePoint now) const {
@@ -234,7 +238,8 @@ StreamStatus RenderInstance::get_status(TimePoint now) const {
                       .are_paths_long = context_.are_paths_long || !view.stalls.suspected_boundary_gaps.is_empty(),
                       .lateness_ms = view.lateness_ms,
                       .phase = pipeline_.get_phase(),
-                      .ready_delay_ms = pipeline_.get_ready_delay_ms()};
+                      .ready_delay_ms = pipeline_.get_ready_delay_ms(),
+                      .render_latency_ms = record_->render_latency_ms};
   const SessionView* session = find_attached_session();
   if (session != nullptr && session->input_sequence > confirmed_sequence_) {
     const std::span<const Tick> retained(session->unconfirmed_ticks);

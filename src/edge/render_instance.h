@@ -21,8 +21,8 @@ class RenderInstance {
   bool handle_datagram(TimePoint now, const Address& source, MutableByteView datagram);
   [[nodiscard]] PendingFrame get_pending_frame() const { return pipeline_.get_pending_frame(); }
   /// Starts the pending frame if it is due. For a tick that has no frame it sends the status alone.
-  /// wait_time is how long the frame has been due.
-  void run_tick(TimePoint now, Duration wait_time);
+  /// wait_time is how long the frame has been due. Returns false if the tick is omitted.
+  bool run_tick(TimePoint now, Duration wait_time);
   void send_completed_frames(TimePoint now);
   void send_status(TimePoint now) { downlink_.send_message(get_status(now)); }
   void send_paced_shards(TimePoint now) { downlink_.send_paced_shards(now); }

@@ -48,8 +48,6 @@ RenderWorker::RenderWorker(const EdgeSettings& settings, const Game& game, const
   context_.bitrate_max_kbit_per_s = context_.codec->is_lossless() ? 0 : settings.bitrate_kbit_per_s;
   context_.pixels.resize(game.get_profile().frame_format.get_frame_size());
   context_.payload.resize(payload_size_max + data_shard_count_max);
-  // Rejects invalid renderer settings at start-up instead of at the first admission.
-  std::ignore = game.create_renderer(context_.renderer_settings);
 }
 
 void RenderWorker::load_site_updates(TimePoint now) {
@@ -145,16 +143,23 @@ std::size_t RenderWorker::run_due_frames(TimePoint now, std::span<const DueFrame
       batch[position + 1]->prefetch_frame_state();
     }
     const std::size_t index = frames[position].index;
-    const std::uint64_t sent_byte_count = context_.counters.sent_bytes.get_value();
-    instances_[index]->run_tick(now, queue_.get_wait_time(now, index));
-    queue_.finish_frame(now, index, instances_[index]->get_pending_frame(),
-                        context_.counters.sent_bytes.get_value() != sent_byte_count);
+    const bool has_output = instances_[index]->run_tick(now, queue_.get_wait_time(now, index));
+    queue_.finish_frame(now, index, instances_[index]->get_pending_frame(), has_output);
   }
   return batch.size();
 }
 
+void RenderWorker::send_completed_frames(TimePoint now) {
+  for (const RoutingId key : context_.completions.take_all()) {
+    if (const auto entry = indexes_.find(key); entry != indexes_.end()) {
+      instances_[entry->second]->send_completed_frames(now);
+    }
+  }
+}
+
 std::size_t RenderWorker::poll(TimePoint now, std::size_t frame_count_max, RenderLimits limits) {
   load_site_updates(now);
+  send_completed_frames(now);
   context_.replay_budget.refill(now, *context_.host);
   if (now >= next_end_check_time_) {
     next_end_check_time_ = now + end_check_interval;

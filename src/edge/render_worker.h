@@ -32,6 +32,7 @@ class RenderWorker {
   void prefetch_receivers(std::span<const ByteView> datagrams) const;
   /// Returns false if datagram names no instance of this worker or is invalid.
   bool handle_datagram(TimePoint now, const Address& source, MutableByteView datagram);
+  void send_completed_frames(TimePoint now);
   /// See EdgeNode::poll_worker().
   std::size_t poll(TimePoint now, std::size_t frame_count_max, RenderLimits limits);
 

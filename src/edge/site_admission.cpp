@@ -42,7 +42,7 @@ SiteAdmission::SiteAdmission(const Site& site)
       estimator_(site.settings, site.profile),
       policy_(site.table.get_reservation_pool(), {}),
       worker_regulators_(site.settings.worker_count,
-                         {get_expected_frame_cost_s(site.settings, site.profile), site.settings.utilization_max}) {
+                         {get_expected_worker_cost_s(site.settings, site.profile), site.settings.utilization_max}) {
   CapacityEstimate capacity = estimator_.get_estimate();
   capacity.placeable_instance_count_max = update_worker_capacities();
   policy_.set_capacity(capacity);
@@ -66,16 +66,22 @@ void SiteAdmission::handle_overflow(TimePoint now, AttemptKind kind) {
 SiteStatus SiteAdmission::get_site_status(TimePoint now, bool is_overflow_join) const {
   const std::string_view codec_name =
       site_.settings.codec_name.empty() ? site_.profile.default_codec_name : site_.settings.codec_name;
-  return {.clock = site_.feed.get_clock().read(now),
-          .state_tick = site_.view.get_state_tick(),
-          .feed_delay = site_.view.feed_delay,
-          .unavailability = get_unavailability(now, AttemptKind::recovery),
-          .join_spare_count = policy_.get_spare_count(now, AttemptKind::join, 0, is_overflow_join),
-          .recovery_spare_count = policy_.get_spare_count(now, AttemptKind::recovery),
-          .handover_unavailability = get_unavailability(now, AttemptKind::handover),
-          .stalls = site_.view.stalls,
-          .stream_format = {site_.profile.frame_format, compute_codec_id(codec_name)},
-          .lateness_ms = get_lateness_ms()};
+  SiteStatus status{.clock = site_.feed.get_clock().read(now),
+                    .state_tick = site_.view.get_state_tick(),
+                    .feed_delay = site_.view.feed_delay,
+                    .unavailability = get_unavailability(now, AttemptKind::recovery),
+                    .join_spare_count = policy_.get_spare_count(now, AttemptKind::join, 0, is_overflow_join),
+                    .recovery_spare_count = policy_.get_spare_count(now, AttemptKind::recovery),
+                    .handover_unavailability = get_unavailability(now, AttemptKind::handover),
+                    .stalls = site_.view.stalls,
+                    .stream_format = {site_.profile.frame_format, compute_codec_id(codec_name)},
+                    .lateness_ms = get_lateness_ms()};
+  if (const RendererPool* pool = site_.renderer_pool) {
+    status.join_load_delay_ms = pool->get_load_delay_ms(AttemptKind::join);
+    status.recovery_load_delay_ms = pool->get_load_delay_ms(AttemptKind::recovery);
+    status.render_latency_ms = pool->get_render_latency_ms();
+  }
+  return status;
 }
 
 std::uint16_t SiteAdmission::get_lateness_ms() const {
@@ -190,6 +196,9 @@ const InstanceRecord* SiteAdmission::start_instance(TimePoint now, const Session
   record->admission_time = now;
   record->is_recovery = request.kind == AttemptKind::recovery;
   record->role = request.kind == AttemptKind::handover ? StreamRole::twin : StreamRole::replacement;
+  if (site_.renderer_pool != nullptr) {
+    site_.renderer_pool->request_renderer(record, request.kind);
+  }
   site_.workers.get_worker(worker_index).add_instance(record);
   site_.table.insert_instance(now, record, std::move(reservation), std::move(attach));
   ++admitted_count_;
@@ -216,6 +225,7 @@ void SiteAdmission::record_sample(TimePoint now, LoadSample sample) {
   recent_arrival_count_ /= 1 + to_seconds(sample.interval) / to_seconds(arrival_time_constant);
   if (site_.lag_monitor.can_render(now)) {
     estimator_.record_sample(sample, health_.has_heavy_loss());
+    has_estimator_sample_ = true;
     has_inferred_quota_ = estimator_.has_inferred_quota();
     if (worker_regulators_.size() > 1) {
       record_worker_samples(now, sample);
@@ -236,6 +246,11 @@ void SiteAdmission::record_worker_samples(TimePoint now, const LoadSample& sampl
 
 void SiteAdmission::regulate_load(TimePoint now, LoadSample sample) {
   InstanceTable& table = site_.table;
+  if (site_.renderer_pool != nullptr) {
+    sample.renderer_work = site_.renderer_pool->take_work();
+    sample.work.missed_tick_count += sample.renderer_work.missed_tick_count;
+    estimator_.set_renderer_count_max(site_.renderer_pool->get_renderer_count_max());
+  }
   if (find_delivery_failure(sample) == SlowCause::egress) {
     congestion_.record_socket_saturation();
   }
@@ -370,6 +385,13 @@ void SiteAdmission::evacuate_sessions() {
   } else if (std::exchange(slow_instance_count_, 0) > 0) {
     table.cancel_evacuations();
   }
+}
+
+PoolLimits SiteAdmission::get_pool_limits() const {
+  if (!has_estimator_sample_) {
+    return {};
+  }
+  return {policy_.get_limit(AdmissionPriority::recovery), estimator_.get_spare_core_count()};
 }
 
 void SiteAdmission::fill_view(TimePoint now, EdgeView& view) const {

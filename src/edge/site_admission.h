@@ -9,6 +9,7 @@
 #include "edge/feed_lag_monitor.h"
 #include "edge/handshake_server.h"
 #include "edge/instance_table.h"
+#include "edge/renderers/renderer_pool.h"
 #include "edge/worker_pool.h"
 
 namespace twinrender {
@@ -28,6 +29,7 @@ class SiteAdmission final : public AdmissionHandler {
     InstanceTable& table;
     const WorkerPool& workers;
     RandomSource& random;
+    RendererPool* renderer_pool = nullptr;  ///< Null for a game with inline renderers.
   };
 
   explicit SiteAdmission(const Site& site);
@@ -49,6 +51,7 @@ class SiteAdmission final : public AdmissionHandler {
 
   /// Sets the fields of view that admission decides.
   void fill_view(TimePoint now, EdgeView& view) const;
+  [[nodiscard]] PoolLimits get_pool_limits() const;
   void configure_pacer(CpuPacer& pacer) const { estimator_.configure_pacer(pacer); }
   [[nodiscard]] double get_probe_load() const { return estimator_.get_probe_load(); }
   /// Returns the share of each worker's idle time that amounts to get_probe_load(). Thread-safe.
@@ -88,6 +91,7 @@ class SiteAdmission final : public AdmissionHandler {
 
   Site site_;
   CapacityEstimator estimator_;
+  bool has_estimator_sample_ = false;
   std::atomic<double> probe_idle_share_ = 0;
   std::atomic<bool> has_inferred_quota_ = false;
   AdmissionPolicy policy_;

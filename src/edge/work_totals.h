@@ -60,6 +60,22 @@ struct HostSample {
   double link_bytes_per_s = std::numeric_limits<double>::infinity();
 };
 
+/// See EdgeHost.
+struct HostMemory {
+  double available_bytes = std::numeric_limits<double>::infinity();
+  std::uint64_t resident_bytes = 0;  ///< Of the process.
+};
+
+/// The work of the pooled renderers during an interval.
+struct RendererWork {
+  Duration external_cpu_time{};  ///< Of the sessions' renderers. HostSample::cpu_time omits it.
+  /// The part of HostSample::cpu_time that has loaded, reset or destroyed renderers.
+  Duration background_cpu_time{};
+  Duration device_time{};
+  /// Ticks that renderers were too far behind to take, while most of them were behind.
+  std::uint64_t missed_tick_count = 0;
+};
+
 /// All measurements of one interval.
 struct LoadSample {
   Duration interval{};
@@ -75,6 +91,7 @@ struct LoadSample {
   bool has_arrival_burst = false;
   /// Each worker's part of work.
   std::vector<WorkTotals> worker_work;
+  RendererWork renderer_work;
 };
 
 }  // namespace twinrender

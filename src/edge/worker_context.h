@@ -10,6 +10,7 @@
 #include "edge/pose_replay.h"
 #include "edge/stalls/stall_report_limiter.h"
 #include "protocol/aligned_bytes.h"
+#include "protocol/datagram.h"
 #include "protocol/freeze_cause.h"
 
 namespace twinrender {
@@ -116,6 +117,8 @@ struct WorkerContext {
   std::uint32_t bitrate_max_kbit_per_s = 0;
   std::shared_ptr<const EdgeView> view;
   WorkerCounters counters;
+  /// Names the instance of each frame that a pooled renderer has completed. Any thread may push.
+  Mailbox<RoutingId> completions{std::numeric_limits<std::size_t>::max()};
   /// A Downlink may have shards that wait for their burst.
   bool has_paced_shards = false;
   ReplayBudget replay_budget{poll_interval};

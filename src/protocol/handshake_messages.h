@@ -145,12 +145,13 @@ struct SiteStatus {
   /// How long a further join or recovery would wait for its renderer. 0 if one is ready for it.
   std::uint32_t join_load_delay_ms = 0;
   std::uint32_t recovery_load_delay_ms = 0;
+  std::uint8_t render_latency_ms = 0;  ///< The median of its streams. See StreamStatus.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.cookie, self.clock, self.state_tick, self.feed_delay, self.unavailability, self.join_spare_count,
           self.recovery_spare_count, self.handover_unavailability, self.stalls, self.stream_format,
           Compact(self.lateness_ms), self.history_id, Compact(self.join_load_delay_ms),
-          Compact(self.recovery_load_delay_ms));
+          Compact(self.recovery_load_delay_ms), self.render_latency_ms);
   }
 };
 

@@ -253,6 +253,9 @@ struct StreamStatus {
   StreamPhase phase{};
   /// While is_preparing(), the expected time until the first frame, or 0 if the edge has no estimate.
   std::uint32_t ready_delay_ms = 0;
+  /// The typical time from a frame's start to its sending, which echoed_time omits. It is 0 for an inline renderer,
+  /// whose time echoed_time includes.
+  std::uint8_t render_latency_ms = 0;
 
   [[nodiscard]] bool is_preparing() const { return phase == StreamPhase::loading || phase == StreamPhase::warming_up; }
 
@@ -262,7 +265,7 @@ struct StreamStatus {
           self.should_leave, Compact(self.first_acknowledged_sequence), self.acknowledged_ticks,
           Compact(self.bitrate_max_kbit_per_s), self.is_edge_late, self.should_evacuate, self.frame_rate_max,
           self.has_send_backlog, self.are_paths_long, Compact(self.lateness_ms), self.phase,
-          Compact(self.ready_delay_ms));
+          Compact(self.ready_delay_ms), self.render_latency_ms);
   }
   static constexpr std::size_t fixed_field_count = 20;
 };

@@ -13,6 +13,8 @@ constexpr double paced_quota_share = 0.97;
 constexpr double paced_quota_min = 0.25;
 /// Paced frames cost more, so arrivals leave further slack under a quota.
 constexpr double quota_arrival_share = 0.9;
+/// What H.264 takes, the slowest of the built-in codecs. See journal/h264.md.
+constexpr double encoding_s_per_pixel = 10e-9;
 constexpr double handshake_load_min = 0.02;
 constexpr double handshake_load_max = 0.3;
 
@@ -22,12 +24,20 @@ double get_expected_frame_cost_s(const EdgeSettings& settings, const GameProfile
   return 1e-6 * (1.0 + profile.expected_frame_cost_us + settings.render_extra_cost + settings.render_serial_cost);
 }
 
+double get_expected_worker_cost_s(const EdgeSettings& settings, const GameProfile& profile) {
+  const double frame_cost_s = get_expected_frame_cost_s(settings, profile);
+  const double encoding_cost_s = 1e-6 * GameProfile{}.expected_frame_cost_us +
+                                 encoding_s_per_pixel * static_cast<double>(profile.frame_format.get_luma_size());
+  return profile.has_inline_renderers ? frame_cost_s : std::min(frame_cost_s, encoding_cost_s);
+}
+
 CapacityEstimator::CapacityEstimator(const EdgeSettings& settings, const GameProfile& profile)
     : max_sessions_(settings.max_sessions),
       worker_count_(static_cast<double>(settings.worker_count)),
       is_enabled_(settings.is_admission_enabled),
-      worker_time_(get_expected_frame_cost_s(settings, profile), worker_count_, settings.utilization_max),
+      worker_time_(get_expected_worker_cost_s(settings, profile), worker_count_, settings.utilization_max),
       cpu_time_(get_expected_frame_cost_s(settings, profile), HostSample{}.core_count, settings.utilization_max),
+      device_time_(1e-6 * profile.expected_device_cost_us, 1, settings.utilization_max),
       quota_detector_(settings.worker_count),
       egress_(datagram_size_max, HostSample{}.link_bytes_per_s, settings.utilization_max) {}
 
@@ -41,8 +51,12 @@ void CapacityEstimator::record_sample(const LoadSample& sample, bool has_heavy_l
   worker_time_.record_usage(sample, exclude_handshakes(work.busy_time), worker_count_);
   stated_core_count_ = host.core_count;
   quota_detector_.record_sample(sample, cpu_time_.get_load(), has_heavy_loss);
-  cpu_time_.record_usage(sample, exclude_handshakes(host.cpu_time - host.probe_time),
+  const RendererWork& renderers = sample.renderer_work;
+  cpu_time_.record_usage(sample,
+                         exclude_handshakes(host.cpu_time - host.probe_time - renderers.background_cpu_time) +
+                             to_seconds(renderers.external_cpu_time),
                          std::min(host.core_count, quota_detector_.get_quota()));
+  device_time_.record_usage(sample, to_seconds(renderers.device_time), 1);
   link_speed_.record_sample(sample);
   egress_.record_usage(sample, static_cast<double>(work.sent_byte_count),
                        std::min(host.link_bytes_per_s, link_speed_.get_bytes_per_s()));
@@ -85,8 +99,8 @@ CapacityEstimate CapacityEstimator::get_estimate() const {
   CapacityEstimate estimate{.instance_count_max = configured_count,
                             .peak_cost_instance_count_max = configured_count,
                             .limit_name = "max_sessions"};
-  for (const auto& [name, resource] :
-       {std::pair{"workers", &worker_time_}, std::pair{"cpu", &cpu_time_}, std::pair{"egress", &egress_}}) {
+  for (const auto& [name, resource] : {std::pair{"workers", &worker_time_}, std::pair{"cpu", &cpu_time_},
+                                       std::pair{"device", &device_time_}, std::pair{"egress", &egress_}}) {
     const bool is_quota = resource == &cpu_time_ && stated_core_count_ < worker_count_;
     const double peak_count = resource->get_peak_cost_instance_count_max() * (is_quota ? quota_arrival_share : 1);
     const double count = resource->get_instance_count_max();
@@ -100,6 +114,11 @@ CapacityEstimate CapacityEstimator::get_estimate() const {
     estimate.peak_cost_instance_count_max =
         std::min(estimate.peak_cost_instance_count_max, limit_instance_count(peak_count));
     estimate.is_saturated |= resource->is_saturated();
+  }
+  if (const std::uint32_t count = limit_instance_count(renderer_count_max_); count < estimate.instance_count_max) {
+    estimate.instance_count_max = count;
+    estimate.is_measured = true;
+    estimate.limit_name = "memory";
   }
   if (is_enabled_) {
     estimate.optional_instance_count_max =

@@ -22,7 +22,7 @@ struct CapacityEstimate {
   bool is_saturated = false;
   /// The instances at the full frame rate that the resources carry with half the slack that utilization_max leaves.
   double overload_instance_count_max = std::numeric_limits<double>::infinity();
-  /// What limits instance_count_max: "max_sessions", "workers", "cpu" or "egress".
+  /// What limits instance_count_max: "max_sessions", "workers", "cpu", "device", "memory" or "egress".
   std::string_view limit_name;
   /// No request is admitted from this count on, because no single worker has room. It sheds nobody.
   std::uint32_t placeable_instance_count_max = std::numeric_limits<std::uint32_t>::max();
@@ -39,6 +39,8 @@ struct CapacityEstimate {
 
 /// Returns the time of one frame before any has been measured.
 [[nodiscard]] double get_expected_frame_cost_s(const EdgeSettings& settings, const GameProfile& profile);
+/// Returns the part of that time which a worker takes.
+[[nodiscard]] double get_expected_worker_cost_s(const EdgeSettings& settings, const GameProfile& profile);
 
 /// Estimates a site's capacity from max_sessions and the measured cost of a frame. See journal/admission.md.
 class CapacityEstimator {
@@ -47,6 +49,8 @@ class CapacityEstimator {
 
   /// has_heavy_loss is that of HealthMonitor.
   void record_sample(const LoadSample& sample, bool has_heavy_loss);
+  /// See RendererPool::get_renderer_count_max().
+  void set_renderer_count_max(double count) { renderer_count_max_ = count; }
   /// Returns true if the link's measured speed limited the capacity and was discarded.
   bool try_discard_link_speed();
   void reset_probe_backoff() { quota_detector_.reset_backoff(); }
@@ -61,6 +65,8 @@ class CapacityEstimator {
   [[nodiscard]] const LinkSpeedMeter& get_link_speed() const { return link_speed_; }
   /// Returns the instances that the link carries at the mean frame size.
   [[nodiscard]] double get_link_instance_count_max() const { return egress_.get_mean_cost_instance_count_max(); }
+  /// Returns the cores that the sessions leave.
+  [[nodiscard]] double get_spare_core_count() const { return cpu_time_.get_spare_load(); }
   /// See EdgeNode::get_handshake_load().
   [[nodiscard]] double get_handshake_load() const;
   [[nodiscard]] double get_probe_load() const { return quota_detector_.get_probe_load(); }
@@ -78,7 +84,10 @@ class CapacityEstimator {
   bool is_enabled_;
   /// Wall-clock time, so it includes the time that other processes or tenants take from a busy worker.
   ResourceEstimator worker_time_;
+  /// Of the process and the sessions' renderers outside it, without the pool's loads.
   ResourceEstimator cpu_time_;
+  ResourceEstimator device_time_;
+  double renderer_count_max_ = std::numeric_limits<double>::infinity();
   double stated_core_count_ = HostSample{}.core_count;
   QuotaDetector quota_detector_;
   ResourceEstimator egress_;

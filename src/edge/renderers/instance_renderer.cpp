@@ -1,36 +1,68 @@
 #include "edge/renderers/instance_renderer.h"
 
+#include "edge/instance_record.h"
 #include "edge/worker_context.h"
 
 namespace twinrender {
 
-InstanceRenderer::InstanceRenderer(WorkerContext& context)
-    : context_(context), renderer_(context.host->create_renderer(context.game, context.renderer_settings)) {
-  if (!renderer_) {
-    throw std::runtime_error("create_renderer() returned null");
+InstanceRenderer::InstanceRenderer(InstanceRecord& record, WorkerContext& context)
+    : record_(record), context_(context), latency_(record.render_latency_ms) {
+  if (context.game.get_profile().has_inline_renderers) {
+    inline_renderer_ = context.game.create_renderer(context.renderer_settings);
+    if (!inline_renderer_) {
+      throw std::runtime_error("create_renderer() returned null");
+    }
   }
+}
+
+InstanceRenderer::~InstanceRenderer() {
+  if (slot_ != nullptr) {
+    slot_->detach_worker();
+  }
+}
+
+bool InstanceRenderer::try_attach_slot() {
+  if (slot_ == nullptr && record_.has_renderer_slot) {
+    slot_ = record_.renderer_slot.get();
+    slot_->attach_worker([&context = context_, &identity = record_.identity] {
+      context.completions.push(identity.get_routing_id(DatagramType::uplink));
+      context.host->wake_worker(identity.worker_index);
+    });
+  }
+  return slot_ != nullptr;
 }
 
 void InstanceRenderer::prefetch_state() const {
-  if (renderer_->is_ready()) {
-    renderer_->prefetch();
+  if (inline_renderer_ && inline_renderer_->is_ready()) {
+    inline_renderer_->prefetch();
   }
 }
 
-void InstanceRenderer::submit_frame(const Scene& scene, const FrameHeader& header, FrameNeeds needs) {
-  renderer_->render(scene, context_.pixels);
+void InstanceRenderer::submit_frame(TimePoint now, const Scene& scene, const FrameHeader& header, FrameNeeds needs) {
+  if (!inline_renderer_) {
+    slot_->queue_frame(now, scene, header, needs);
+    return;
+  }
+  inline_renderer_->render(scene, context_.pixels);
   RenderedFrame image{.pixels = context_.pixels, .is_compared = needs.is_compared};
   if (needs.is_compared) {
     context_.cosmetic_mask.assign(context_.game.get_profile().frame_format.get_luma_size(), 0);
-    if (renderer_->write_cosmetic_mask(context_.cosmetic_mask)) {
+    if (inline_renderer_->write_cosmetic_mask(context_.cosmetic_mask)) {
       image.cosmetic_mask = context_.cosmetic_mask;
     }
   }
-  context_.inline_frame = {header, image};
+  context_.inline_frame = {header, image, now};
 }
 
-std::optional<CompletedFrame> InstanceRenderer::take_completed_frame() {
-  return std::exchange(context_.inline_frame, std::nullopt);
+std::optional<CompletedFrame> InstanceRenderer::take_completed_frame(TimePoint now) {
+  if (slot_ == nullptr) {
+    return std::exchange(context_.inline_frame, std::nullopt);
+  }
+  std::optional<CompletedFrame> frame = slot_->take_completed_frame();
+  if (frame) {
+    record_.render_latency_ms = latency_.add_sample(now - frame->submission_time);
+  }
+  return frame;
 }
 
 }  // namespace twinrender

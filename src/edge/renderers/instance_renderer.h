@@ -1,28 +1,55 @@
 #pragma once
 
-#include "edge/renderers/rendered_frame.h"
+#include "edge/renderers/latency_meter.h"
+#include "edge/renderers/renderer_slot.h"
 #include "protocol/prefetch.h"
 
 namespace twinrender {
 
+struct InstanceRecord;
 struct WorkerContext;
 
-/// An instance's renderer, as its worker sees it. The functions propagate the game's exceptions.
+/// An instance's renderer as its worker sees it: an inline Renderer, or the RendererSlot that the pool assigns to the
+/// record. The functions throw the renderer's failures.
 class InstanceRenderer {
  public:
-  explicit InstanceRenderer(WorkerContext& context);
+  /// record outlives this object.
+  InstanceRenderer(InstanceRecord& record, WorkerContext& context);
+  InstanceRenderer(const InstanceRenderer&) = delete;
+  InstanceRenderer& operator=(const InstanceRenderer&) = delete;
+  ~InstanceRenderer();
 
-  void prefetch_renderer() const { prefetch_object(*renderer_); }
+  void prefetch_renderer() const {
+    if (inline_renderer_) {
+      prefetch_object(*inline_renderer_);
+    }
+  }
   void prefetch_state() const;
-  [[nodiscard]] bool is_ready() const { return renderer_->is_ready(); }
-  void advance(const Scene& scene) { renderer_->advance(scene); }
+  /// The functions below, except take_completed_frame(), require that it has returned true.
+  [[nodiscard]] bool poll_readiness() { return inline_renderer_ ? inline_renderer_->is_ready() : try_attach_slot(); }
+  /// False while the renderer is behind with its scenes.
+  [[nodiscard]] bool can_advance() const { return inline_renderer_ || slot_->can_queue_scene(); }
+  void advance(const Scene& scene) {
+    if (inline_renderer_) {
+      inline_renderer_->advance(scene);
+    } else {
+      slot_->queue_advance(scene);
+    }
+  }
+  /// Returns false if the renderer cannot take another live tick yet.
+  [[nodiscard]] bool try_accept_tick() { return inline_renderer_ || slot_->try_accept_tick(); }
   /// take_completed_frame() returns header with the image.
-  void submit_frame(const Scene& scene, const FrameHeader& header, FrameNeeds needs);
-  [[nodiscard]] std::optional<CompletedFrame> take_completed_frame();
+  void submit_frame(TimePoint now, const Scene& scene, const FrameHeader& header, FrameNeeds needs);
+  [[nodiscard]] std::optional<CompletedFrame> take_completed_frame(TimePoint now);
 
  private:
+  [[nodiscard]] bool try_attach_slot();
+
+  InstanceRecord& record_;
   WorkerContext& context_;
-  std::unique_ptr<Renderer> renderer_;
+  std::unique_ptr<Renderer> inline_renderer_;
+  RendererSlot* slot_ = nullptr;  ///< That of record_, once attached.
+  LatencyMeter latency_;
 };
 
 }  // namespace twinrender

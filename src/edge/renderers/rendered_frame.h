@@ -21,6 +21,7 @@ struct RenderedFrame {
 struct CompletedFrame {
   FrameHeader header;
   RenderedFrame image;
+  TimePoint submission_time;
 };
 
 }  // namespace twinrender

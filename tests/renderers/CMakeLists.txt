@@ -1,0 +1,1 @@
+twinrender_add_test(renderers twinrender_simulator twinrender_daemon)

@@ -1,0 +1,141 @@
+// Frames that complete after their tick, and the resources that their renderers report.
+#include "renderers/engine_fixture.h"
+
+namespace twinrender {
+namespace {
+
+using testing::Field;
+
+class AsyncFrames : public EngineFixture {
+ protected:
+  /// Returns the sessions that one worker, which takes 1 ms per frame, serves at the full frame rate.
+  double count_served_sessions() {
+    Scenario scenario = create_street(1, 30);
+    scenario.sites[0].render_extra_cost = 1000;
+    add_arrivals(scenario, 30, join_time_s, 0.2);
+    start_cluster(scenario);
+    cluster->advance_time(20s);
+    return measure_frame_rate(5s) / ticks_per_second;
+  }
+
+  /// Lets 16 players join an edge with two cores, and expects that those admitted miss nothing.
+  void expect_capacity(std::uint32_t capacity, std::string_view limit_name, HostMemory memory = {}) {
+    Scenario scenario = create_street(1, 30);
+    add_arrivals(scenario, 16, join_time_s, 0.4);
+    start_cluster(scenario);
+    SimulatedEdge& edge = cluster->get_site("s1");
+    edge.get_host().set_cpu_quota(2, true);
+    while (cluster->get_time() < 22s) {
+      edge.set_memory({memory.available_bytes - static_cast<double>(live_count * frame_usage.memory_bytes)});
+      cluster->advance_time(10ms);
+      ASSERT_LE(get_statistics().instance_count, capacity);
+    }
+    EXPECT_EQ(get_statistics().capacity_limit, limit_name);
+    EXPECT_GE(get_statistics().instance_count, capacity - 2);
+    EXPECT_NEAR(measure_frame_rate(), get_statistics().instance_count * ticks_per_second, 1);
+  }
+
+  void expect_only_one_session_to_fail(std::string_view message) {
+    cluster->advance_time(3s);
+    EXPECT_THAT(cluster->get_site("s1").get_node().take_renderer_failures(),
+                testing::ElementsAre(Field(&RendererFailure::message, testing::HasSubstr(message))));
+    EXPECT_NEAR(measure_frame_rate(), 8 * ticks_per_second, 1);
+    EXPECT_EQ(get_statistics().admitted_count, 9U);
+    EXPECT_LT(cluster->evaluate_run().get_figure("missed_refresh_count"), 2 * ticks_per_second);
+  }
+};
+
+TEST_F(AsyncFrames, a_fence_of_4_ms_costs_a_worker_under_10_percent_of_its_sessions) {
+  const double session_count = count_served_sessions();
+  ASSERT_GT(session_count, 10);
+  frame_latency = 4ms;
+  for (const bool is_async : {true, false}) {
+    is_asynchronous = is_async;
+    EXPECT_GE(count_served_sessions(), 0.9 * session_count) << "is_async=" << is_async;
+  }
+}
+
+TEST_F(AsyncFrames, three_frames_in_flight_keep_the_rendered_frame_rate_at_a_latency_of_40_ms) {
+  frame_latency = 40ms;
+  start_with_players(1, 4);
+  const std::uint64_t frame_count = get_statistics().rendered_frame_count;
+  cluster->advance_time(1s);
+  EXPECT_GE(get_statistics().rendered_frame_count - frame_count, 4 * (ticks_per_second - 1));
+  EXPECT_EQ(in_flight_count_max, frames_in_flight_max);
+}
+
+TEST_F(AsyncFrames, admission_counts_the_reported_cpu_time) {
+  frame_usage.cpu_time = 4ms;
+  expect_capacity(7, "cpu");
+}
+
+TEST_F(AsyncFrames, admission_counts_the_reported_device_time) {
+  frame_usage.device_time = 2ms;
+  expect_capacity(7, "device");
+}
+
+TEST_F(AsyncFrames, admission_counts_the_reported_memory) {
+  frame_usage.memory_bytes = 100 << 20;
+  load_time = 100ms;
+  expect_capacity(10, "memory", {.available_bytes = 1000 << 20});
+  EXPECT_LE(live_count, 10);
+}
+
+TEST_F(AsyncFrames, a_reported_failure_ends_only_its_stream) {
+  start_with_players(1, 8);
+  frame_hook = [is_first = true](const RenderRequest&, RendererListener& listener, RenderResult&) mutable {
+    if (is_first) {
+      listener.report_failure("the device is lost");
+    }
+    return !std::exchange(is_first, false);
+  };
+  expect_only_one_session_to_fail("the device is lost");
+}
+
+TEST_F(AsyncFrames, an_exception_ends_only_its_stream) {
+  start_with_players(1, 8);
+  frame_hook = [is_first = true](auto&&...) mutable {
+    return std::exchange(is_first, false) ? throw std::runtime_error("no shader") : true;
+  };
+  expect_only_one_session_to_fail("no shader");
+}
+
+TEST_F(AsyncFrames, a_completion_without_a_frame_ends_only_its_stream) {
+  start_with_players(1, 8);
+  frame_hook = [is_first = true](const RenderRequest&, RendererListener& listener, RenderResult&) mutable {
+    if (is_first) {
+      listener.complete_frame({});
+    }
+    is_first = false;
+    return true;
+  };
+  expect_only_one_session_to_fail("without a frame in flight");
+}
+
+TEST_F(AsyncFrames, a_call_that_never_returns_ends_only_its_stream) {
+  for (const bool is_async : {true, false}) {
+    is_asynchronous = is_async;
+    start_with_players(1, 8);
+    next_step_times[RendererStep::frame] = 1h;
+    EXPECT_NEAR(measure_frame_rate(1s), 7 * ticks_per_second, 4);
+    expect_only_one_session_to_fail("completed no frame");
+    EXPECT_EQ(get_statistics().overdue_renderer_count, 1U);
+  }
+}
+
+TEST_F(AsyncFrames, one_slow_renderer_does_not_make_the_edge_slow_but_many_do) {
+  is_asynchronous = false;
+  start_with_players(1, 8, 60);
+  for (int count = 0; count < 20; ++count) {
+    next_step_times[RendererStep::frame] = 200ms;
+    EXPECT_GE(measure_frame_rate(300ms), 7 * ticks_per_second);
+    cluster->advance_time(200ms);
+  }
+  EXPECT_EQ(get_statistics().slow_period_count, 0U);
+  frame_latency = 25ms;
+  cluster->advance_time(3s);
+  EXPECT_EQ(get_statistics().slow_cause, "late_frames");
+}
+
+}  // namespace
+}  // namespace twinrender

@@ -1,0 +1,171 @@
+#include "edge/renderers/load_estimator.h"
+#include "renderers/engine_fixture.h"
+
+namespace twinrender {
+namespace {
+
+class RendererPoolTest : public EngineFixture {
+ protected:
+  RendererPoolTest() {
+    load_time = 3s;
+    frame_latency = 8ms;
+    destruction_time = 200ms;
+  }
+};
+
+TEST_F(RendererPoolTest, no_handover_freezes) {
+  for (const bool is_async : {true, false}) {
+    is_asynchronous = is_async;
+    Scenario scenario = create_street(6, 80);
+    add_arrivals(scenario, 42, join_time_s, 0.3, 0, 1500);
+    start_cluster(scenario);
+    cluster->run_to_end();
+    const Evaluation evaluation = cluster->evaluate_run();
+    EXPECT_GE(evaluation.get_figure("handover_count"), 200);
+    EXPECT_EQ(evaluation.get_figure("freeze_max_ms"), 0);
+    EXPECT_EQ(evaluation.get_figure("missed_refreshes_percent"), 0);
+    EXPECT_EQ(evaluation.get_figure("predicted_frames_percent"), 0);
+    EXPECT_TRUE(have_promises_held(evaluation));
+  }
+}
+
+TEST_F(RendererPoolTest, the_24_players_of_a_dead_server_recover_within_500_ms_beside_a_burst_of_joins) {
+  Scenario scenario = create_street(2, 30);
+  add_arrivals(scenario, 24, join_time_s, 0.1);
+  add_arrivals(scenario, 60, 15, 0.01, 300, 300);
+  start_cluster(scenario);
+  cluster->advance_time(16s);
+  ASSERT_EQ(get_statistics("s1").instance_count, 24U);
+  ASSERT_EQ(get_statistics("s2").ready_renderer_count, 24U);
+  SimulatedEdge& neighbor = cluster->get_site("s2");
+  const SiteStatus status = neighbor.get_node().get_admission().get_site_status(neighbor.read_clock(), false);
+  EXPECT_EQ(status.recovery_load_delay_ms, 0U);
+  EXPECT_GT(status.join_load_delay_ms, 2000U);
+  EXPECT_EQ(status.render_latency_ms, 8);
+  cluster->get_site("s1").crash();
+  cluster->advance_time(3s);
+  const Evaluation evaluation = cluster->evaluate_run();
+  EXPECT_EQ(evaluation.get_figure("recovery_count"), 24);
+  EXPECT_LE(evaluation.get_figure("recovery_max_ms"), 500);
+}
+
+TEST_F(RendererPoolTest, an_edge_is_ready_after_two_loads_whatever_its_workers) {
+  Scenario scenario = create_street(1, 10);
+  scenario.sites[0].max_sessions = 8000;
+  start_cluster(scenario);
+  cluster->advance_time(5900ms);
+  EXPECT_FALSE(get_statistics().is_ready);
+  cluster->advance_time(400ms);
+  EXPECT_TRUE(get_statistics().is_ready);
+  EXPECT_EQ(get_statistics().ready_renderer_count, EdgeSettings{}.spare_renderer_count);
+}
+
+TEST_F(RendererPoolTest, a_join_beyond_the_pool_waits_for_one_load) {
+  Scenario scenario = create_street(1, 20);
+  add_arrivals(scenario, 60, join_time_s, 0.01);
+  start_cluster(scenario);
+  cluster->advance_time(14500ms);
+  EXPECT_NEAR(measure_frame_rate(), 60 * ticks_per_second, 1);
+  EXPECT_EQ(get_statistics().admitted_count, 60U);
+  EXPECT_EQ(get_statistics().refused_count, 0U);
+}
+
+TEST_F(RendererPoolTest, a_reset_renderer_serves_the_next_session_without_a_trace_of_the_last) {
+  is_resettable = true;
+  Scenario scenario = create_street(1, 60);
+  add_arrivals(scenario, 100, join_time_s, 0.4);
+  for (ScenarioPlayer& player : scenario.players) {
+    player.waypoints.back().time_s = player.taps.front().end_s = player.waypoints.front().time_s + 4;
+  }
+  start_cluster(scenario);
+  cluster->advance_time(20s);
+  const int previous_creation_count = creation_count;
+  cluster->run_to_end();
+  EXPECT_EQ(reset_count, 100);
+  EXPECT_LE(creation_count - previous_creation_count, 2);
+}
+
+TEST_F(RendererPoolTest, a_renderer_with_a_frame_that_never_completes_is_destroyed_instead_of_reset) {
+  is_resettable = true;
+  Scenario scenario = create_street(1, 30);
+  add_arrivals(scenario, 1, join_time_s, 0);
+  scenario.players[0].waypoints.back().time_s = scenario.players[0].taps.front().end_s = 12;
+  start_cluster(scenario);
+  cluster->advance_time(11900ms);
+  frame_hook = [](auto&&...) { return false; };
+  cluster->run_to_end();
+  EXPECT_EQ(reset_count, 0);
+  EXPECT_EQ(live_count, get_statistics().ready_renderer_count);
+}
+
+TEST_F(RendererPoolTest, a_load_that_never_ends_is_replaced) {
+  next_step_times[RendererStep::load] = 1h;
+  start_cluster(create_street(1, 30));
+  EXPECT_TRUE(cluster->run_until([&] { return get_statistics().is_ready; }, 18s));
+  EXPECT_EQ(get_statistics().overdue_renderer_count, 1U);
+}
+
+TEST_F(RendererPoolTest, renderers_never_exceed_max_sessions) {
+  Scenario scenario = create_street(1, 40);
+  scenario.sites[0].max_sessions = 1;
+  add_arrivals(scenario, 1, join_time_s, 0);
+  create_hook = [&] { EXPECT_EQ(live_count, 0); };
+  load_time = 10ms;
+  start_cluster(scenario);
+  cluster->advance_time(12s);
+  frame_hook = [](auto&&...) -> bool { throw std::runtime_error("no shader"); };
+  cluster->advance_time(30ms);
+  frame_hook = [](auto&&...) { return true; };
+  cluster->advance_time(2s);
+  EXPECT_NEAR(measure_frame_rate(), ticks_per_second, 1);
+}
+
+TEST_F(RendererPoolTest, a_game_with_resources_for_few_renderers_uses_all_and_retries_rarely) {
+  load_time = 10ms;
+  int failure_count = 0;
+  create_hook = [&] {
+    if (live_count == 4) {
+      ++failure_count;
+      throw std::runtime_error("every context is in use");
+    }
+  };
+  start_with_players(1, 4, 60);
+  EXPECT_NEAR(measure_frame_rate(), 4 * ticks_per_second, 1);
+  EXPECT_TRUE(get_statistics().is_ready);
+  failure_count = 0;
+  cluster->advance_time(20s);
+  EXPECT_LE(failure_count, 3);
+}
+
+TEST_F(RendererPoolTest, a_failed_first_load_is_a_start_failure) {
+  start_cluster(create_street(1, 10));
+  create_hook = [] { throw std::runtime_error("no assets"); };
+  cluster->advance_time(4s);
+  EXPECT_EQ(cluster->get_site("s1").get_node().get_renderer_start_failure(), "no assets");
+  EXPECT_FALSE(get_statistics().is_ready);
+}
+
+TEST(LoadEstimator, loads_that_compute_get_only_the_spare_cores_and_those_that_block_overlap) {
+  LoadEstimator loads;
+  EXPECT_EQ(loads.count_concurrent_loads(32), 1U);
+  loads.record_load(400ms, 400ms);
+  EXPECT_EQ(loads.count_concurrent_loads(0.1), 1U);
+  EXPECT_EQ(loads.count_concurrent_loads(4), 4U);
+  loads.record_load(1600ms, 400ms);
+  EXPECT_EQ(loads.count_concurrent_loads(4), 4U) << "waiting for a core is no blocking";
+  loads.record_load(520ms, 20ms);
+  EXPECT_EQ(loads.count_concurrent_loads(1), 20U);
+}
+
+TEST(LoadEstimator, a_delay_includes_the_loads_ahead) {
+  LoadEstimator loads;
+  loads.record_load(3s, {});
+  const std::array<Duration, 2> elapsed_times{2s, 500ms};
+  EXPECT_EQ(loads.estimate_delay(0, elapsed_times, 3), 1s);
+  EXPECT_EQ(loads.estimate_delay(1, elapsed_times, 3), 2500ms);
+  EXPECT_EQ(loads.estimate_delay(2, elapsed_times, 3), 3s);
+  EXPECT_EQ(loads.estimate_delay(3, elapsed_times, 3), 4s);
+}
+
+}  // namespace
+}  // namespace twinrender
