@@ -1,4 +1,4 @@
-// The commands that change a running cluster: drain, migrations, member and site.
+// The commands that change a running cluster: drain, migrations, member, site and format.
 #include <thread>
 
 #include "cli/config_option.h"
@@ -169,6 +169,41 @@ void add_site_command(CLI::App& app) {
   });
 }
 
+void activate_format(const ClusterConfig& config, FormatVersion version, Duration timeout) {
+  ReplicaStatus replica;
+  const auto is_active = [&](const LogicStatus& leader) {
+    replica = leader.replica;
+    return replica.format_version >= version;
+  };
+  try {
+    const bool is_changed = ClusterAdmin(config).repeat_on_leader(
+        [&](const AdminClient& client) { client.activate_format(version); }, is_active, timeout);
+    fmt::print("format_version={} {}\n", replica.format_version,
+               is_changed ? "is active" : "was active, so nothing changed");
+  } catch (const AdminError& error) {
+    if (replica.format_awaited_member_ids.empty()) {
+      throw;
+    }
+    throw AdminError(fmt::format("{}; member {} is down or runs an earlier release", error.what(),
+                                 fmt::join(replica.format_awaited_member_ids, ", ")));
+  }
+}
+
+void add_format_command(CLI::App& app) {
+  CLI::App* activate =
+      app.add_subcommand("format", "Change the format of the log")
+          ->require_subcommand(1)
+          ->add_subcommand("activate", "Finish an upgrade, after which no logic node can be downgraded");
+  const CLI::Option* version = activate->add_option("version", "The format_version_max of the new release")
+                                   ->required()
+                                   ->transform(make_decimal_transform())
+                                   ->check(CLI::Range(1, int{std::numeric_limits<FormatVersion>::max()}));
+  set_config_callback(*activate, [version, timeout = add_timeout_option(*activate, 10)](const ClusterConfig& config) {
+    install_interrupt_notice();
+    activate_format(config, static_cast<FormatVersion>(version->as<int>()), get_timeout(timeout));
+  });
+}
+
 }  // namespace
 
 void add_operator_commands(CLI::App& app, CommandContext& /*context*/) {
@@ -176,6 +211,7 @@ void add_operator_commands(CLI::App& app, CommandContext& /*context*/) {
   add_migrations_command(app);
   add_member_command(app);
   add_site_command(app);
+  add_format_command(app);
 }
 
 }  // namespace twinrender

@@ -111,6 +111,10 @@ void AdminClient::remove_site(const std::string& site_id) const {
   send_command(admin_paths::remove_site, {{"site_id", site_id}});
 }
 
+void AdminClient::activate_format(FormatVersion version) const {
+  send_command(admin_paths::activate_format, {{"format_version", version}});
+}
+
 Bytes AdminClient::fetch_backup(const char* path) const {
   const std::string file = AdminClient(address_, secret_, timeout_ + backup_timeout).send_request(path);
   return {file.begin(), file.end()};

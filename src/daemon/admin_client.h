@@ -42,6 +42,8 @@ class AdminClient {
   void remove_member(NodeId id) const;
   /// The command may be lost. Repeat it until LogicStatus::sites shows the result.
   void remove_site(const std::string& site_id) const;
+  /// Repeat it until ReplicaStatus::format_version shows the result.
+  void activate_format(FormatVersion version) const;
   /// Returns the backup file at path, after up to backup_timeout.
   [[nodiscard]] Bytes fetch_backup(const char* path) const;
   /// Each new leader needs the file again.

@@ -4,6 +4,7 @@
 
 #include "daemon/status_json.h"
 #include "logic/operator_requests.h"
+#include "logic/tick_entry.h"
 #include "protocol/errors.h"
 #include "runtime/address_text.h"
 
@@ -59,6 +60,15 @@ NodeId parse_member_id(const json& body) {
 
 std::string parse_site_id(const json& body) {
   return body.at("site_id").get<std::string>();
+}
+
+FormatVersion parse_format_version(const json& body) {
+  const json& version = body.at("format_version");
+  if (!version.is_number_unsigned() || version > tick_entry_version) {
+    throw InputError(fmt::format("format_version must be an integer of at most {}, the newest in this node's build",
+                                 tick_entry_version));
+  }
+  return version.get<FormatVersion>();
 }
 
 double parse_drain_rate(const json& body, double default_sessions_per_s) {

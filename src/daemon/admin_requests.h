@@ -36,6 +36,8 @@ struct RestoreOptions {
 [[nodiscard]] Member parse_member(const nlohmann::json& body);
 [[nodiscard]] NodeId parse_member_id(const nlohmann::json& body);
 [[nodiscard]] std::string parse_site_id(const nlohmann::json& body);
+/// Also refuses a version that this build lacks.
+[[nodiscard]] FormatVersion parse_format_version(const nlohmann::json& body);
 [[nodiscard]] double parse_drain_rate(const nlohmann::json& body, double default_sessions_per_s);
 [[nodiscard]] bool parse_flag(const nlohmann::json& body, const char* key);
 

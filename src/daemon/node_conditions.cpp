@@ -181,7 +181,7 @@ std::string describe_recent_restore(const LogicStatus& status) {
 
 std::string describe_missing_rules(const LogicStatus& status) {
   const std::optional<ReplicaHalt>& halt = status.replica.halt;
-  if (!halt || halt->cause == HaltCause::diverged) {
+  if (!halt || halt->cause == HaltCause::diverged || halt->cause == HaltCause::missing_format) {
     return "";
   }
   if (halt->cause == HaltCause::migration_failed) {
@@ -194,6 +194,31 @@ std::string describe_missing_rules(const LogicStatus& status) {
       "halted: at tick={} the log needs rules_version={}, which this build (newest version {}) lacks. Restart it with "
       "a build that has those rules",
       halt->tick, halt->rules_version, status.replica.rules_version_max);
+}
+
+std::string describe_missing_format(const LogicStatus& status) {
+  const std::optional<ReplicaHalt>& halt = status.replica.halt;
+  return !halt || halt->cause != HaltCause::missing_format
+             ? ""
+             : fmt::format(
+                   "halted: the log has activated format_version={}, and this build's newest is {}. Restart it with "
+                   "the release of the other members",
+                   halt->format_version, status.replica.format_version_max);
+}
+
+std::string describe_format_upgrade(const LogicStatus& status) {
+  const ReplicaStatus& replica = status.replica;
+  const std::vector<NodeId>& ids = replica.format_awaited_member_ids;
+  if (replica.halt || replica.rules_version == 0 ||
+      (replica.format_version_max <= replica.format_version && ids.empty())) {
+    return "";
+  }
+  return fmt::format("format_version={} is active, and this node's newest is {}. {}", replica.format_version,
+                     replica.format_version_max,
+                     ids.empty()
+                         ? fmt::format("Once no node may be downgraded any more, run `twinrender format activate {}`",
+                                       replica.format_version_max)
+                         : fmt::format("A newer format waits for member {}", fmt::join(ids, ", ")));
 }
 
 std::string describe_rules_rollout(const LogicStatus& status) {
@@ -296,6 +321,7 @@ constexpr auto logic_condition_types = std::to_array<ConditionType<LogicStatus>>
     {"diverged", true, describe_divergence},
     {"disputed", true, describe_dispute},
     {"missing_rules", true, describe_missing_rules},
+    {"missing_format", true, describe_missing_format},
     {"awaiting_voters", true, describe_awaited_voters},
     {"disk_blocked", true, describe_blocked_disk},
     {"lagging", true, describe_lag},
@@ -307,6 +333,7 @@ constexpr auto logic_condition_types = std::to_array<ConditionType<LogicStatus>>
     {"replaced_world_unsaved", false, describe_replaced_world},
     {"world_restored", false, describe_recent_restore},
     {"rules_rollout", false, describe_rules_rollout},
+    {"format_upgrade", false, describe_format_upgrade},
     {"rules_threw", false, describe_rule_failure},
     {"incompatible_edge", false, describe_incompatible_edge},
     {"certificate_expiring", false, describe_certificate_expiry<LogicStatus>},

@@ -156,7 +156,8 @@ void from_json(const nlohmann::json& json, ReportedAttempt& attempt) {
 
 NLOHMANN_JSON_SERIALIZE_ENUM(HaltCause, {{HaltCause::diverged, "diverged"},
                                          {HaltCause::missing_rules, "missing_rules"},
-                                         {HaltCause::migration_failed, "migration_failed"}})
+                                         {HaltCause::migration_failed, "migration_failed"},
+                                         {HaltCause::missing_format, "missing_format"}})
 TWINRENDER_DEFINE_JSON(GeoPosition, latitude, longitude)
 TWINRENDER_DEFINE_JSON(SiteDescriptor, id, position, address)
 TWINRENDER_DEFINE_JSON(Member, id, address, is_voter)
@@ -166,11 +167,12 @@ TWINRENDER_DEFINE_JSON(ConsensusStatus, term, leader_id, is_ready_leader, is_cau
                        cluster_id, is_halted, is_membership_settled)
 TWINRENDER_DEFINE_JSON(ConsensusDiagnostics, awaited_voter_ids, damaged_files, is_disk_blocked)
 TWINRENDER_DEFINE_JSON(Checkpoint, tick, state_hash)
-TWINRENDER_DEFINE_JSON(ReplicaHalt, cause, tick, rules_version, committed_hash, own_hash)
+TWINRENDER_DEFINE_JSON(ReplicaHalt, cause, tick, rules_version, committed_hash, own_hash, format_version)
 TWINRENDER_DEFINE_JSON(RuleFailures, count, last_tick, last_description)
 TWINRENDER_DEFINE_JSON(ReplicaStatus, rules_version, rules_version_max, has_migration_failed, rules_awaited_member_ids,
-                       verified_checkpoint, halt, is_disputed, restore_count, last_restore_id, last_restore_tick,
-                       replaced_world_tick, lag_tick_count, rule_failures)
+                       format_version, format_version_max, format_awaited_member_ids, verified_checkpoint, halt,
+                       is_disputed, restore_count, last_restore_id, last_restore_tick, replaced_world_tick,
+                       lag_tick_count, rule_failures)
 TWINRENDER_DEFINE_JSON(LogicStatistics, applied_tick, session_count, instance_count, entity_count,
                        subscribed_edge_count, applied_input_count, dropped_command_count, malformed_message_count,
                        feed_byte_count, feed_snapshot_count, peer_byte_count, entry_size_limit, deferred_share)

@@ -65,7 +65,7 @@ bool RenderInstance::handle_datagram(TimePoint now, const Address& source, Mutab
   const std::optional<ByteView> plaintext = downlink_.open_datagram(now, source, datagram);
   std::optional<UplinkMessage> message = plaintext ? decode_message<UplinkMessage>(*plaintext) : std::nullopt;
   if (!message) {
-    return false;
+    return plaintext && has_unknown_type<UplinkMessage>(*plaintext);
   }
   receive_time_ = now;
   bool is_valid = true;

@@ -302,14 +302,15 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
         sequencer_->prefetch_sessions(inputs.session_ids);
       }
     };
-    const bool is_complete = visit_commands(commands, prefetch, [&](const Command& command, ByteView encoding) {
+    const auto accept_command = [&](const Command& command, ByteView encoding) {
       if (!is_valid_command(command) || (edge_boot_id && !is_permitted_for_edge(command, *edge_boot_id))) {
         ++statistics_.malformed_message_count;
       } else if (!(sequencer_ ? sequencer_->add_command(command, encoding) : try_queue_command(command, encoding))) {
         ++statistics_.dropped_command_count;
       }
-    });
-    statistics_.malformed_message_count += is_complete ? 0 : 1;
+    };
+    // A command that this build lacks cannot have been activated.
+    statistics_.malformed_message_count += visit_commands(commands, prefetch, accept_command, true) ? 0 : 1;
   }
 
   bool try_queue_command(const Command& command, ByteView encoding) {
@@ -446,6 +447,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     if (!try_select_rules(members)) {
       return;
     }
+    select_format(members);
     for (const Command& command : operator_requests_->take_commands(now_)) {
       accept_commands(encode_message(command));
     }
@@ -464,7 +466,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   bool try_select_rules(const std::vector<Member>& members) {
     using Step = RulesRollout::Step;
     if (sealed_rules_version_ == 0) {
-      sealed_rules_version_ = reports_.choose_rules_version(now_, members, 0);
+      sealed_rules_version_ = reports_.choose_version(now_, members, &ReplicaReport::rules_version_max, 0);
     }
     // A backup has been converted to the active rules, and every node that replays its restore would need them.
     const Step step =
@@ -479,6 +481,18 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
       sealed_rules_version_ = rollout_.get_trial().version;
     }
     return step == Step::keep_rules || step == Step::activate_rules;
+  }
+
+  /// A new cluster starts with the format that its members have in common.
+  void select_format(const std::vector<Member>& members) {
+    constexpr ReportedVersion reported = &ReplicaReport::format_version_max;
+    FormatVersion version = operator_requests_->get_requested_format(now_);
+    if (state_.get_tick() == 0 && sequencer_->get_in_flight_entry_count() == 0) {
+      version = static_cast<FormatVersion>(reports_.choose_version(now_, members, reported, 0));
+    } else if (!reports_.list_members_below(now_, members, reported, version).empty()) {
+      return;
+    }
+    sequencer_->set_format_version(std::max(sequencer_->get_format_version(), version));
   }
 
   /// The next voter may reach one that this leader cannot, and whose hash would decide the dispute.
@@ -655,6 +669,8 @@ ReplicaStatus LogicNode::get_replica_status() const {
   ReplicaStatus status{.rules_version = node.state_.get_rules_version(),
                        .rules_version_max = node.state_.get_rules_version_max(),
                        .has_migration_failed = node.replica_.has_migration_failed(),
+                       .format_version = node.state_.get_format_version(),
+                       .format_version_max = tick_entry_version,
                        .verified_checkpoint = node.replica_.get_verified(),
                        .halt = node.replica_.get_halt(),
                        .is_disputed = node.replica_.is_disputed(),
@@ -667,8 +683,10 @@ ReplicaStatus LogicNode::get_replica_status() const {
     status.replaced_world_tick = world->backup.tick;
   }
   if (node.sequencer_) {
-    status.rules_awaited_member_ids =
-        node.reports_.list_awaited_members(node.now_, node.consensus_.get_members(), status.rules_version);
+    status.rules_awaited_member_ids = node.reports_.list_awaited_members(
+        node.now_, node.consensus_.get_members(), &ReplicaReport::rules_version_max, status.rules_version);
+    status.format_awaited_member_ids = node.reports_.list_awaited_members(
+        node.now_, node.consensus_.get_members(), &ReplicaReport::format_version_max, status.format_version);
   } else {
     const Tick peer_tick = node.reports_.get_peer_tick_max(node.now_, node.settings_.consensus.node_id);
     status.lag_tick_count = peer_tick - std::min(peer_tick, node.state_.get_tick());

@@ -18,6 +18,15 @@ class OperatorRequests {
       : state_(state), get_rules_version_min_(std::move(get_rules_version_min)) {}
 
   void add_command(TimePoint now, Command command, TimePoint deadline);
+  /// It takes effect if every member reports that version before deadline.
+  void request_format(FormatVersion version, TimePoint deadline) {
+    format_version_ = version;
+    format_deadline_ = deadline;
+  }
+  /// Returns 0 without a current request.
+  [[nodiscard]] FormatVersion get_requested_format(TimePoint now) const {
+    return now < format_deadline_ ? format_version_ : 0;
+  }
   /// Prepares a restore, which proceeds only after continue_restore(). Returns the reason if that is not possible.
   [[nodiscard]] std::optional<std::string> stage_restore(TimePoint now, RestoreRequest request, const Backup& backup);
   /// Lets the restore proceed until deadline. Returns false if it is neither staged nor the last that the log applied.
@@ -42,6 +51,8 @@ class OperatorRequests {
   std::optional<RestoreSender> restore_;
   RulesVersion restore_rules_version_ = 0;
   TimePoint restore_deadline_ = distant_past;
+  FormatVersion format_version_ = 0;
+  TimePoint format_deadline_ = distant_past;
 };
 
 }  // namespace twinrender

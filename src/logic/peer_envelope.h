@@ -33,11 +33,12 @@ struct ReplicaReport {
   /// See StateConfirmation. It serves a peer that reaches too few voters itself.
   Checkpoint confirmed_state;
   MigrationTrial migration_trial;
+  std::uint32_t format_version_max = 0;  ///< The newest FormatVersion of the node's build.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.rules_version_max, self.checkpoint, Compact(self.disputed_tick), Compact(self.fed_tick), self.replica_id,
           Compact(self.first_undecided_tick), Compact(self.rules_version_min), self.applied_state, self.confirmed_state,
-          self.migration_trial);
+          self.migration_trial, self.format_version_max);
   }
 };
 

@@ -14,13 +14,13 @@ void check_tick(Tick tick) {
 }  // namespace
 
 const TickEvents* Replica::apply_entry(ByteView encoding) {
+  check_format(decode_message<FormatVersion>(encoding).value_or(0));
   if (halt_) {
     return nullptr;
   }
   const std::optional<TickEntry> entry = decode_entry(encoding, migrated_commands_);
-  check_invariant(entry && entry->version <= tick_entry_version,
-                  "the entry after tick={} is malformed or its version is not from 2 to {}", state_.get_tick(),
-                  tick_entry_version);
+  check_invariant(entry.has_value(), "the entry after tick={} is malformed or its version is not from 2 to {}",
+                  state_.get_tick(), tick_entry_version);
   check_tick(entry->tick);
   halt_ = check_entry(*entry);
   if (halt_) {
@@ -40,6 +40,12 @@ const TickEvents* Replica::apply_entry(ByteView encoding) {
   checkpoints_.record_state(state_);
   writer_.advance_backup();
   return &events;
+}
+
+void Replica::check_format(FormatVersion version) {
+  if (!halt_ && version > tick_entry_version) {
+    halt_ = {.cause = HaltCause::missing_format, .tick = state_.get_tick(), .format_version = version};
+  }
 }
 
 std::optional<ReplicaHalt> Replica::check_entry(const TickEntry& entry) {
@@ -77,7 +83,8 @@ ReplicaReport Replica::get_report() const {
                                .replica_id = replica_id_,
                                .first_undecided_tick = disputes_.get_first_open_tick(),
                                .rules_version_min = state_.get_rules_version_min(),
-                               .applied_state = get_applied_state()};
+                               .applied_state = get_applied_state(),
+                               .format_version_max = tick_entry_version};
 }
 
 void Replica::compare_with_peer(const ReplicaReport& report) {
@@ -90,6 +97,7 @@ void Replica::compare_with_peer(const ReplicaReport& report) {
 }
 
 void Replica::restore_snapshot(ByteView snapshot) {
+  check_format(read_snapshot_format(snapshot));
   if (!halt_) {
     writer_.abandon_snapshots();
     checkpoints_ = {};

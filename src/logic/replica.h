@@ -7,8 +7,8 @@
 
 namespace twinrender {
 
-/// A node's copy of the world. It applies an entry only under the entry's rules, checks the log's state hashes, and
-/// halts for good at the first failure of either.
+/// A node's copy of the world. It applies an entry only under the entry's rules and format, checks the log's state
+/// hashes, and halts for good at the first failure of either.
 class Replica {
  public:
   /// See ReplicaReport for replica_id, which must differ between the starts of a node.
@@ -21,7 +21,9 @@ class Replica {
   /// next call, and for as long as encoding.
   [[nodiscard]] const TickEvents* apply_entry(ByteView encoding);
   /// See ReplicatedStateMachine.
-  bool append_snapshot_part(Bytes& output) { return writer_.append_log_snapshot_part(output, get_verified().tick); }
+  bool append_snapshot_part(Bytes& output) {
+    return !halt_ && writer_.append_log_snapshot_part(output, get_verified().tick);
+  }
   void restore_snapshot(ByteView snapshot);
 
   /// See LogicState::try_migration(). The reports name newer rules only while the last trial has passed.
@@ -49,6 +51,8 @@ class Replica {
   [[nodiscard]] bool has_newer_rules() const {
     return state_.get_rules_version() != 0 && state_.get_rules_version() < state_.get_rules_version_max();
   }
+  /// Halts if this build lacks version.
+  void check_format(FormatVersion version);
   [[nodiscard]] std::optional<ReplicaHalt> check_entry(const TickEntry& entry);
 
   std::uint32_t replica_id_;

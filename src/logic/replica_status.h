@@ -9,6 +9,7 @@ enum class HaltCause : std::uint8_t {
   diverged,          ///< The state's hash differs from the committed one.
   missing_rules,     ///< The log needs a version of the rules that this build lacks.
   migration_failed,  ///< The log activates rules whose migration throws in this build.
+  missing_format,    ///< The log has activated a later FormatVersion than this build's newest.
 };
 
 /// Why a replica has stopped applying the log.
@@ -18,6 +19,7 @@ struct ReplicaHalt {
   RulesVersion rules_version = 0;  ///< The active version, or the missing one.
   std::uint64_t committed_hash = 0;
   std::uint64_t own_hash = 0;
+  FormatVersion format_version = 0;  ///< The missing one.
 };
 
 /// The calls of the game's rules that have thrown in this process. Each was undone.
@@ -33,6 +35,10 @@ struct ReplicaStatus {
   bool has_migration_failed = false;   ///< The migration to rules_version_max has thrown in a trial of this process.
   /// On the leader: the members for which newer rules wait.
   std::vector<NodeId> rules_awaited_member_ids;
+  FormatVersion format_version = 0;      ///< Active.
+  FormatVersion format_version_max = 0;  ///< The newest in this build.
+  /// On the leader: the members that lack the newest format of any member.
+  std::vector<NodeId> format_awaited_member_ids;
   /// The last checkpoint at which this replica's hash equalled the committed one.
   Checkpoint verified_checkpoint;
   std::optional<ReplicaHalt> halt;

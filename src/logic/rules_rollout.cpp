@@ -26,7 +26,8 @@ void RulesRollout::finish_trial(bool has_passed, Duration duration) {
 
 RulesRollout::Step RulesRollout::choose_step(TimePoint now, const std::vector<Member>& members,
                                              const LeaderState& leader) const {
-  const RulesVersion version = reports_.choose_rules_version(now, members, leader.sealed_version);
+  const RulesVersion version =
+      reports_.choose_version(now, members, &ReplicaReport::rules_version_max, leader.sealed_version);
   // A long trial can cause an election, so this one may have been started by a predecessor.
   if (trial_.version > leader.sealed_version && trial_.state_tick == leader.applied_tick &&
       !leader.has_in_flight_entries) {

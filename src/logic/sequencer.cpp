@@ -16,6 +16,10 @@ bool Sequencer::add_command(const Command& command, ByteView encoding) {
   if (const auto* input = std::get_if<InputCommand>(&command)) {
     return add_input(*input, encoding);
   }
+  // Its sender repeats it, like any lost command.
+  if (twinrender::get_format_version(command) > format_version_) {
+    return true;
+  }
   const bool is_full =
       other_records_.size() >= limits_.entry_size || get_queued_size() + encoding.size() > entry_size_max;
   // A restore's own command has no epoch, and no client of this cluster has seen its tick.
@@ -31,7 +35,8 @@ bool Sequencer::add_command(const Command& command, ByteView encoding) {
   }
   const auto* attach = std::get_if<AttachCommand>(&command);
   if (attach == nullptr || try_record_attach(*attach)) {
-    other_records_.insert(other_records_.end(), encoding.begin(), encoding.end());
+    // encoding may hold fields that only some members would apply.
+    append_tagged_message(other_records_, command, format_version_);
     session_changes_.add_command(command);
   }
   return true;
@@ -94,13 +99,14 @@ Bytes Sequencer::seal_entry(TimePoint now, TickEntry header) {
   commands.insert(commands.end(), other_records_.begin(), other_records_.end());
   other_records_.clear();
   if (std::exchange(is_holding_report_lost_, false) && header.tick <= holding_report_.tick) {
-    WireWriter{commands}(Command(holding_report_));
+    append_tagged_message(commands, Command(holding_report_), format_version_);
   }
   session_changes_.seal_entry();
+  header.version = format_version_;
   header.commands = commands;
   header.indexed_inputs = indexed_inputs;
   header.limits = limits_;
-  return encode_message(header);
+  return encode_stored_message(header, format_version_);
 }
 
 std::vector<Sequencer::QueuedInput> Sequencer::dequeue_inputs(std::size_t size_limit, EntryRecord& entry) {

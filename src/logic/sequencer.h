@@ -20,13 +20,16 @@ class Sequencer {
     inputs_.prefetch_records(session_ids);
   }
   void set_limits(const LoadLimits& limits) { limits_ = limits; }
+  /// Its entries hold only the commands and fields of this version, which must not decrease.
+  void set_format_version(FormatVersion version) { format_version_ = version; }
+  [[nodiscard]] FormatVersion get_format_version() const { return format_version_; }
   /// Makes inputs wait for an entry after tick.
   void hold_inputs_through(Tick tick) { held_tick_ = std::max(held_tick_, tick); }
   [[nodiscard]] bool are_inputs_held(Tick tick) const { return tick <= held_tick_; }
   /// Takes a valid command and its encoding. Returns false if too many commands are queued.
   bool add_command(const Command& command, ByteView encoding);
-  /// Completes header with the queued commands and the limits, and returns its encoding. The entry is in flight until
-  /// one of the two calls below.
+  /// Completes header with the version, the queued commands and the limits, and returns its encoding. The entry is in
+  /// flight until one of the two calls below.
   [[nodiscard]] Bytes seal_entry(TimePoint now, TickEntry header);
   /// Reports that the last sealed entry was not appended, so that its commands and the queued ones are accepted again.
   void discard_last_entry();
@@ -80,6 +83,7 @@ class Sequencer {
   void erase_records(const EntryRecord& entry);
 
   const LogicState& state_;
+  FormatVersion format_version_ = state_.get_format_version();
   LoadLimits limits_;
   std::size_t offered_size_ = 0;
   Tick held_tick_ = 0;

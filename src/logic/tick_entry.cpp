@@ -12,6 +12,17 @@ constexpr TickCount advanced_tick_max = tick_max - 30 * 24h / 1s * ticks_per_sec
 
 }  // namespace
 
+FormatVersion get_format_version(const Command& command) {
+  return std::visit(
+      []<typename Alternative>(const Alternative& /*alternative*/) {
+        if constexpr (requires { Alternative::format_version; }) {
+          return Alternative::format_version;
+        }
+        return tagged_entry_version_min;
+      },
+      command);
+}
+
 bool is_valid_command(const Command& command) {
   return std::visit(
       Overloaded{

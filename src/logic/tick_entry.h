@@ -4,10 +4,11 @@
 
 namespace twinrender {
 
-/// An entry is applied as the release that wrote its version applied it.
-inline constexpr std::uint8_t tick_entry_version = 8;
+/// This build's newest FormatVersion. An entry is applied as the release that introduced its version applied it. A
+/// leader uses a newer version than the log's only once the operator has activated it. See docs/protocol.md.
+inline constexpr FormatVersion tick_entry_version = 8;
 /// The first version with the tagged encoding. decode_entry() also reads the older ones.
-inline constexpr std::uint8_t tagged_entry_version_min = 8;
+inline constexpr FormatVersion tagged_entry_version_min = 8;
 
 /// Bounds the inputs of an entry, and those that wait for one.
 inline constexpr std::size_t entry_input_size_max = 2U << 20U;
@@ -39,7 +40,7 @@ struct Checkpoint {
 
 /// The commands of one tick. The ticks since the preceding entry are empty.
 struct TickEntry {
-  std::uint8_t version = tick_entry_version;
+  FormatVersion version = tick_entry_version;
   Tick tick = 0;
   std::uint64_t clock_epoch = 0;  ///< Of the clock on which the leader sealed the entry.
   ByteView commands;              ///< Command records that passed is_valid_command().
@@ -69,7 +70,8 @@ struct InputPreview {
 
 /// Like visit_records<Command>(), but calls prefetch(const InputPreview&) before it visits each batch. A city's state
 /// exceeds the processor's caches, and this overlaps the misses.
-[[nodiscard]] bool visit_commands(ByteView records, const auto& prefetch, const auto& visit) {
+[[nodiscard]] bool visit_commands(ByteView records, const auto& prefetch, const auto& visit,
+                                  bool should_skip_unknown_types = false) {
   absl::InlinedVector<std::pair<Command, ByteView>, command_batch_size> batch;
   InputPreview inputs;
   const auto visit_batch = [&] {
@@ -81,7 +83,7 @@ struct InputPreview {
     inputs.session_ids.clear();
     inputs.payloads.clear();
   };
-  const bool is_valid = visit_records<Command>(records, [&](Command& command, ByteView encoding) {
+  const auto add_to_batch = [&](Command& command, ByteView encoding) {
     if (const auto* input = std::get_if<InputCommand>(&command)) {
       inputs.session_ids.push_back(input->session_id);
       inputs.payloads.push_back(encoding.last(input->payload.size()));
@@ -90,11 +92,15 @@ struct InputPreview {
     if (batch.size() == command_batch_size) {
       visit_batch();
     }
-  });
+  };
+  const bool is_valid = visit_records<Command>(records, add_to_batch, should_skip_unknown_types);
   visit_batch();
   return is_valid;
 }
 
+/// Returns the first version whose entries can hold command. A new command declares it:
+///   static constexpr FormatVersion format_version = 9;
+[[nodiscard]] FormatVersion get_format_version(const Command& command);
 /// Checks the limits that do not depend on state.
 [[nodiscard]] bool is_valid_command(const Command& command);
 /// Returns false for an operator's command, and for a registration in the name of another edge than boot_id.

@@ -38,6 +38,10 @@ std::optional<StreamObservations> Stream::handle_datagram(TimePoint now, Mutable
   const std::optional<OpenedDatagram> opened = cipher_.open(datagram);
   auto message = opened ? decode_message<DownlinkMessage>(opened->plaintext) : std::nullopt;
   if (!message) {
+    // A message of a later release is no loss.
+    if (opened && has_unknown_type<DownlinkMessage>(opened->plaintext)) {
+      losses_.record_packet(opened->packet_number);
+    }
     return result;
   }
   StreamObservations& observations = result.emplace();

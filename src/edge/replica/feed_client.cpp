@@ -39,6 +39,9 @@ void FeedClient::handle_message(TimePoint now, ConnectionId connection_id, ByteV
   }
   statistics_.received_byte_count += message.size();
   const std::optional<FeedResponse> response = decode_message<FeedResponse>(message);
+  if (!response && has_unknown_type<FeedResponse>(message)) {
+    return;
+  }
   if (!response) {
     ++statistics_.malformed_message_count;
     // The message may have been an update, which the node expects to be acknowledged.

@@ -57,6 +57,9 @@ using Version4StallReport =
     StoredRecord<ReportStallsCommand, &ReportStallsCommand::boot_id, &ReportStallsCommand::request_tick,
                  &ReportStallsCommand::boundary_sample, &ReportStallsCommand::interior_sample>;
 
+using Version3Registration = StoredRecord<RegisterSiteCommand, &RegisterSiteCommand::site,
+                                          &RegisterSiteCommand::boot_id, &RegisterSiteCommand::request_tick>;
+
 /// Versions 3 to 7 differ only in the report of stalls.
 template <typename StoredStallReport>
 using Version3Command = std::variant<
@@ -67,9 +70,8 @@ using Version3Command = std::variant<
     StoredRecord<DetachCommand, &DetachCommand::session_id, &DetachCommand::epoch, &DetachCommand::incarnation_id>,
     StoredRenew,
     StoredRecord<CloseCommand, &CloseCommand::session_id, &CloseCommand::epoch, &CloseCommand::incarnation_id>,
-    StoredRecord<RegisterSiteCommand, &RegisterSiteCommand::site, &RegisterSiteCommand::boot_id,
-                 &RegisterSiteCommand::request_tick>,
-    StoredRemoveSite, StoredRecord<AdvanceClockCommand, &AdvanceClockCommand::clock_epoch, &AdvanceClockCommand::tick>,
+    Version3Registration, StoredRemoveSite,
+    StoredRecord<AdvanceClockCommand, &AdvanceClockCommand::clock_epoch, &AdvanceClockCommand::tick>,
     StoredRecord<RestorePartCommand, &RestorePartCommand::restore_id, &RestorePartCommand::restore_count,
                  &RestorePartCommand::offset, &RestorePartCommand::step, &RestorePartCommand::data>,
     StoredStallReport>;
@@ -133,6 +135,20 @@ std::optional<TickEntry> decode_entry(ByteView encoding, Bytes& migrated_command
   }
   entry.commands = migrated_commands;
   return entry;
+}
+
+FormatVersion read_snapshot_format(ByteView snapshot) {
+  std::uint32_t snapshot_version = 0;
+  FormatVersion format_version = 0;
+  WireReader{snapshot}(snapshot_version, format_version);
+  return snapshot_version >= 7 ? format_version : 0;
+}
+
+SiteLease read_version_3_lease(WireReader& reader) {
+  Version3Registration owner;
+  bool is_removed = false;
+  reader(owner, is_removed);
+  return {owner.command, is_removed};
 }
 
 std::optional<std::vector<Session>> read_sessions(WireReader& reader, std::uint32_t snapshot_version) {

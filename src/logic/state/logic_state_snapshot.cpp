@@ -1,10 +1,13 @@
 // LogicState's snapshots, and its replacement by a backup.
 #include "logic/state/logic_state.h"
 
+#include "logic/state/format_migration.h"
+
 namespace twinrender {
 namespace {
 
-constexpr std::uint32_t snapshot_version = 6;
+/// From version 7 on, a FormatVersion follows it and determines the rest, so this number no longer rises.
+constexpr std::uint32_t snapshot_version = 7;
 /// Upper estimates, so that a snapshot's buffer does not grow by copying. Unused pages are never touched.
 constexpr std::size_t snapshot_bytes_per_session = 384;
 constexpr std::size_t snapshot_bytes_per_entity = sizeof(Entity) + 24;
@@ -13,8 +16,8 @@ constexpr std::size_t snapshot_bytes_per_entity = sizeof(Entity) + 24;
 
 void LogicState::write_snapshot_header(Bytes& output, bool is_backup) const {
   WireWriter writer(output);
-  writer(snapshot_version, entry_number_, previous_tick_, clock_epoch_, applied_input_count_);
-  sites_.save(writer);
+  writer(snapshot_version, format_version_, entry_number_, previous_tick_, clock_epoch_, applied_input_count_);
+  sites_.save(writer, format_version_);
   const RestoreBuffer no_restore;
   writer(rules_version_, clock_floor_, is_backup ? no_restore : restore_buffer_, ancestor_ids_);
   stalls_.save(writer);
@@ -55,6 +58,13 @@ void LogicState::restore_snapshot(ByteView snapshot) {
   reader(version);
   check_invariant(version >= 2 && version <= snapshot_version, "snapshot version={} must be from 2 to {}", version,
                   snapshot_version);
+  format_version_ = tagged_entry_version_min;
+  if (version >= 7) {
+    reader(format_version_);
+  }
+  check_invariant(format_version_ >= tagged_entry_version_min && format_version_ <= tick_entry_version,
+                  "the snapshot has format_version={}, and this build reads {} to {}", format_version_,
+                  tagged_entry_version_min, tick_entry_version);
   reader(entry_number_, previous_tick_, clock_epoch_, applied_input_count_);
   sites_.load(reader, version);
   if (version == 2) {
@@ -99,6 +109,10 @@ Backup LogicState::create_backup_header() const {
 std::optional<std::string> LogicState::find_restore_refusal(const Backup& backup) const {
   if (backup.game_name != profile_.name) {
     return fmt::format("the backup is of game \"{}\", and this cluster runs \"{}\"", backup.game_name, profile_.name);
+  }
+  if (const FormatVersion version = read_snapshot_format(backup.snapshot); version > format_version_) {
+    return fmt::format("the backup has format_version={}, and this cluster runs {}; activate that format first",
+                       version, format_version_);
   }
   // Before the first entry the rules are undecided, and the entry that completes the restore checks them.
   if (rules_version_ != 0 && backup.rules_version > rules_version_) {

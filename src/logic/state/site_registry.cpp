@@ -1,5 +1,6 @@
 #include "logic/state/site_registry.h"
 
+#include "logic/state/format_migration.h"
 #include "world/site_table.h"
 
 namespace twinrender {
@@ -87,22 +88,46 @@ std::vector<BootId> SiteRegistry::list_disconnected_edges() const {
   return boot_ids;
 }
 
-void SiteRegistry::save(WireWriter& writer) const {
-  writer(sites_, entry_number_, Varint{records_.size()});
+struct SiteRegistry::Stored {
+  SiteList sites;
+  std::uint64_t entry_number = 0;
+  std::vector<Record> records;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.entry_number, self.sites, self.records); }
+  static constexpr std::size_t fixed_field_count = 1;
+};
+
+void SiteRegistry::save(WireWriter& writer, FormatVersion format_version) const {
+  Stored stored{sites_, entry_number_};
   for (const auto& [site_id, record] : records_) {
-    writer(record);
+    stored.records.push_back(record);
   }
+  Bytes encoding;
+  TaggedWriter(encoding, format_version).write_message(stored);
+  writer(encoding);
 }
 
 void SiteRegistry::load(WireReader& reader, std::uint32_t snapshot_version) {
-  *this = {};
-  reader(sites_);
-  if (snapshot_version > 2) {
-    std::vector<Record> records;
-    reader(entry_number_, records);
-    for (const Record& record : records) {
-      records_.emplace(record.lease.owner.site.id, record);
+  Stored stored;
+  if (snapshot_version >= 7) {
+    ByteView encoding;
+    reader(encoding);
+    check_invariant(read_tagged_message(encoding, stored) == DecodeStatus::valid, "the snapshot's sites are malformed");
+  } else {
+    reader(stored.sites);
+    Varint record_count;
+    if (snapshot_version > 2) {
+      reader(stored.entry_number, record_count);
     }
+    while (stored.records.size() < record_count.value && reader.is_valid()) {
+      reader(stored.records.emplace_back(Record{read_version_3_lease(reader)}).renewal_entry_number);
+    }
+  }
+  *this = {};
+  sites_ = std::move(stored.sites);
+  entry_number_ = stored.entry_number;
+  for (const Record& record : stored.records) {
+    records_.emplace(record.lease.owner.site.id, record);
   }
 }
 

@@ -37,7 +37,7 @@ class SiteRegistry {
   /// Omits the edges that are presumed to have stopped.
   [[nodiscard]] std::vector<BootId> list_disconnected_edges() const;
 
-  void save(WireWriter& writer) const;
+  void save(WireWriter& writer, FormatVersion format_version) const;
   void load(WireReader& reader, std::uint32_t snapshot_version);
 
  private:
@@ -45,12 +45,16 @@ class SiteRegistry {
     SiteLease lease;
     std::uint64_t renewal_entry_number = 0;
 
-    static void visit_fields(auto& self, auto& visit) { visit(self.lease, self.renewal_entry_number); }
+    static void visit_fields(auto& self, auto& visit) { visit(self.renewal_entry_number, self.lease); }
+    static constexpr std::size_t fixed_field_count = 1;
   };
 
   [[nodiscard]] std::uint64_t get_renewal_age(const Record& record) const {
     return entry_number_ - record.renewal_entry_number;
   }
+  /// The registry in a snapshot of version 7.
+  struct Stored;
+
   [[nodiscard]] bool has_expired(const Record& record, std::uint64_t lead_entry_count = 0) const {
     return get_renewal_age(record) + lead_entry_count >= site_lease_entry_count;
   }

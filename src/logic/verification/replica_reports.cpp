@@ -89,15 +89,15 @@ bool ReplicaReports::has_recent_report(TimePoint now, NodeId node_id) const {
   return report != last_reports_.end() && now - report->second.time <= report_lifetime;
 }
 
-RulesVersion ReplicaReports::get_version_max(TimePoint now, NodeId node_id) const {
-  return has_recent_report(now, node_id) ? last_reports_.at(node_id).report.rules_version_max : 0;
+std::uint32_t ReplicaReports::get_version_max(TimePoint now, NodeId node_id, ReportedVersion reported) const {
+  return has_recent_report(now, node_id) ? last_reports_.at(node_id).report.*reported : 0;
 }
 
-RulesVersion ReplicaReports::choose_rules_version(TimePoint now, std::span<const Member> members,
-                                                  RulesVersion current_version) const {
-  std::set<RulesVersion> versions;
+std::uint32_t ReplicaReports::choose_version(TimePoint now, std::span<const Member> members, ReportedVersion reported,
+                                             std::uint32_t current_version) const {
+  std::set<std::uint32_t> versions;
   for (const Member& member : members) {
-    versions.insert(get_version_max(now, member.id));
+    versions.insert(get_version_max(now, member.id, reported));
   }
   if (current_version == 0) {
     versions.erase(0);
@@ -108,14 +108,21 @@ RulesVersion ReplicaReports::choose_rules_version(TimePoint now, std::span<const
 }
 
 std::vector<NodeId> ReplicaReports::list_awaited_members(TimePoint now, std::span<const Member> members,
-                                                         RulesVersion current_version) const {
-  RulesVersion newest_version = current_version;
+                                                         ReportedVersion reported,
+                                                         std::uint32_t current_version) const {
+  std::uint32_t newest_version = current_version;
   for (const Member& member : members) {
-    newest_version = std::max(newest_version, get_version_max(now, member.id));
+    newest_version = std::max(newest_version, get_version_max(now, member.id, reported));
   }
+  return newest_version > current_version ? list_members_below(now, members, reported, newest_version)
+                                          : std::vector<NodeId>{};
+}
+
+std::vector<NodeId> ReplicaReports::list_members_below(TimePoint now, std::span<const Member> members,
+                                                       ReportedVersion reported, std::uint32_t version) const {
   std::vector<NodeId> ids;
   for (const Member& member : members) {
-    if (newest_version > current_version && get_version_max(now, member.id) < newest_version) {
+    if (get_version_max(now, member.id, reported) < version) {
       ids.push_back(member.id);
     }
   }

@@ -6,7 +6,10 @@
 
 namespace twinrender {
 
-/// What the members have reported about their replicas. A leader chooses each entry's checkpoint and rules from it.
+/// Selects ReplicaReport::rules_version_max or ReplicaReport::format_version_max.
+using ReportedVersion = std::uint32_t ReplicaReport::*;
+
+/// What the members have reported about their replicas. A leader chooses each entry's checkpoint and versions from it.
 class ReplicaReports {
  public:
   void add_report(TimePoint now, NodeId node_id, const ReplicaReport& report);
@@ -17,12 +20,15 @@ class ReplicaReports {
                                                                    Tick previous_tick) const;
   /// Returns every member's newest version if they are equal, and at least current_version. A new cluster, whose
   /// current_version is 0, does not wait for members that have not reported.
-  [[nodiscard]] RulesVersion choose_rules_version(TimePoint now, std::span<const Member> members,
-                                                  RulesVersion current_version) const;
+  [[nodiscard]] std::uint32_t choose_version(TimePoint now, std::span<const Member> members, ReportedVersion reported,
+                                             std::uint32_t current_version) const;
   /// Returns the members that lack the newest version that any member contains, or have not reported recently. It is
   /// empty unless that version is above current_version.
   [[nodiscard]] std::vector<NodeId> list_awaited_members(TimePoint now, std::span<const Member> members,
-                                                         RulesVersion current_version) const;
+                                                         ReportedVersion reported, std::uint32_t current_version) const;
+  /// Returns the members whose newest version is below version, or that have not reported recently.
+  [[nodiscard]] std::vector<NodeId> list_members_below(TimePoint now, std::span<const Member> members,
+                                                       ReportedVersion reported, std::uint32_t version) const;
   /// Returns the oldest version that every member contained at its last report.
   [[nodiscard]] RulesVersion get_common_version_min(std::span<const Member> members) const;
 
@@ -43,7 +49,7 @@ class ReplicaReports {
   };
 
   /// Returns 0 without a recent report.
-  [[nodiscard]] RulesVersion get_version_max(TimePoint now, NodeId node_id) const;
+  [[nodiscard]] std::uint32_t get_version_max(TimePoint now, NodeId node_id, ReportedVersion reported) const;
 
   std::map<NodeId, LastReport> last_reports_;
   /// Each node's hash, for the recent checkpoints.
