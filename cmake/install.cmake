@@ -4,7 +4,7 @@ include(CMakePackageConfigHelpers)
 
 set(library_names client)
 if(NOT TWINRENDER_CLIENT_ONLY)
-  list(APPEND library_names server)
+  list(APPEND library_names engine server)
   install(TARGETS twinrender COMPONENT program)
   # The program contains jemalloc.
   install(FILES /usr/share/doc/libjemalloc-dev/copyright TYPE DOC RENAME copyright.jemalloc COMPONENT program OPTIONAL)
@@ -24,7 +24,7 @@ foreach(name ${library_names})
 endforeach()
 
 install(DIRECTORY include/twinrender TYPE INCLUDE COMPONENT development)
-install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DATADIR}/twinrender COMPONENT development)
+install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DATADIR}/twinrender USE_SOURCE_PERMISSIONS COMPONENT development)
 
 # The libraries' dependencies are private, so the exported targets are the whole package configuration.
 set(config_directory ${CMAKE_INSTALL_LIBDIR}/cmake/twinrender)
@@ -33,8 +33,11 @@ install(EXPORT twinrender NAMESPACE twinrender:: FILE twinrender-config.cmake
 write_basic_package_version_file(twinrender-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/twinrender-config-version.cmake DESTINATION ${config_directory} COMPONENT development)
 
-# The pkg-config file is relocatable, like the CMake package.
+# The pkg-config files are relocatable, like the CMake package.
 file(RELATIVE_PATH pkgconfig_to_include ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig ${CMAKE_INSTALL_FULL_INCLUDEDIR})
-configure_file(packaging/twinrender-client.pc.in twinrender-client.pc @ONLY)
-install(FILES ${PROJECT_BINARY_DIR}/twinrender-client.pc
-  DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig COMPONENT development)
+list(REMOVE_ITEM library_names server)
+foreach(name ${library_names})
+  configure_file(packaging/twinrender.pc.in twinrender-${name}.pc @ONLY)
+  install(FILES ${PROJECT_BINARY_DIR}/twinrender-${name}.pc
+    DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig COMPONENT development)
+endforeach()

@@ -8,7 +8,7 @@ import subprocess
 from pathlib import Path
 
 TESTS_DIRECTORY = Path(__file__).resolve().parent.parent / "tests"
-INSTALLED_TARGETS = ("twinrender", "twinrender_client_shared", "twinrender_server_shared")
+INSTALLED_TARGETS = ("twinrender", "twinrender_client_shared", "twinrender_engine_shared", "twinrender_server_shared")
 PARAMETER_COUNT_MAX = 100
 
 

@@ -1,0 +1,85 @@
+// The C API of libtwinrender_engine, for a renderer that runs in a process of its own. See docs/engines.md.
+//
+// An edge starts the process, and kills it when it is no longer needed. It serves one session at a time. One thread may
+// receive requests while another completes them.
+#ifndef TWINRENDER_ENGINE_H
+#define TWINRENDER_ENGINE_H
+
+// NOLINTBEGIN(modernize-use-using, readability-identifier-naming): this is C, with C's naming conventions.
+#include "twinrender/client.h"
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+typedef struct twinrender_engine twinrender_engine;
+
+/// See Entity in entity.h.
+typedef struct twinrender_entity {
+  uint64_t id;
+  int32_t east_cm;
+  int32_t north_cm;
+  int16_t east_cm_per_s;
+  int16_t north_cm_per_s;
+  uint32_t kind;
+  uint64_t position_tick;
+  uint8_t data[32];
+} twinrender_entity;
+
+typedef enum twinrender_request_type {
+  TWINRENDER_REQUEST_RENDER = 1,   ///< Advance temporal state by one tick, and write the frame.
+  TWINRENDER_REQUEST_ADVANCE = 2,  ///< The same without a frame. It must cost much less.
+  /// Discard all state of the last session. Ticks may then start lower. Only type is set.
+  TWINRENDER_REQUEST_RESET = 3,
+} twinrender_request_type;
+
+/// Its pointers are into shared memory, and valid until it is completed. See Scene and RenderRequest in renderer.h.
+typedef struct twinrender_request {
+  twinrender_request_type type;
+  uint64_t tick;
+  uint64_t state_tick;
+  twinrender_pose pose;
+  const twinrender_entity* avatar;
+  const twinrender_entity* entities;  ///< In unspecified order.
+  size_t entity_count;
+  /// Null unless type is TWINRENDER_REQUEST_RENDER. Write all of it, in the layout of twinrender_frame_format.
+  uint8_t* frame;
+  /// Null unless the similarity gate compares the frame. It has one zero byte per pixel. Set those of cosmetic effects.
+  uint8_t* cosmetic_mask;
+} twinrender_request;
+
+/// The flags of twinrender_engine_report_ready().
+enum {
+  TWINRENDER_ENGINE_WRITES_MASKS = 1,  ///< Without it, twinrender_request::cosmetic_mask is always null.
+  TWINRENDER_ENGINE_CAN_RESET = 2,     ///< Without it, each session gets a new process.
+};
+
+/// Sets *engine to the connection that this process has inherited as descriptors 20 and 21, which its own children then
+/// do not inherit. Returns TWINRENDER_ERROR_SYSTEM unless an edge with this library's protocol has started it.
+twinrender_result twinrender_engine_connect(twinrender_engine** engine);
+/// engine may be null.
+void twinrender_engine_destroy(twinrender_engine* engine);
+twinrender_frame_format twinrender_engine_get_frame_format(const twinrender_engine* engine);
+
+// The next three return TWINRENDER_ERROR_SESSION_CLOSED once the edge has ended the connection. The engine then exits.
+
+/// Call it once, when the first frame will take no longer than later ones.
+twinrender_result twinrender_engine_report_ready(twinrender_engine* engine, uint32_t flags);
+/// Waits up to timeout_ms for the next request, or without limit if that is negative. Returns TWINRENDER_EMPTY after a
+/// timeout or a signal. Up to 8 requests may be incomplete, of which 3 render.
+twinrender_result twinrender_engine_receive_request(twinrender_engine* engine, int timeout_ms,
+                                                    twinrender_request* request);
+/// Completes the oldest incomplete request. device_time_ns is how long it has occupied a shared GPU, or 0.
+twinrender_result twinrender_engine_complete_request(twinrender_engine* engine, int64_t device_time_ns);
+
+/// Writes an sRGB image with 4 bytes per pixel, in the order red, green, blue and straight alpha, to frame. Each row
+/// starts row_stride bytes after the one above it, which is negative for a bottom-up image.
+void twinrender_convert_rgba(twinrender_frame_format format, const uint8_t* top_row, ptrdiff_t row_stride,
+                             uint8_t* frame);
+
+#ifdef __cplusplus
+}
+#endif
+// NOLINTEND(modernize-use-using, readability-identifier-naming)
+
+#endif

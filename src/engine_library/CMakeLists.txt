@@ -1,0 +1,3 @@
+twinrender_add_shared_library(engine engine_api.cpp rgba_conversion.cpp)
+target_include_directories(twinrender_engine_shared PRIVATE ${PROJECT_SOURCE_DIR}/src)
+target_compile_options(twinrender_engine_shared PRIVATE -fno-exceptions)

@@ -1,0 +1,120 @@
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdlib>
+
+#include "engine_library/engine_protocol.h"
+
+using namespace twinrender;
+
+// NOLINTNEXTLINE(readability-identifier-naming): the C API names it.
+struct twinrender_engine {
+  EngineMemoryHeader header;
+  std::uint8_t* memory;
+};
+
+namespace {
+
+twinrender_result convert_socket_error() {
+  return errno == EPIPE || errno == ECONNRESET ? TWINRENDER_ERROR_SESSION_CLOSED : TWINRENDER_ERROR_SYSTEM;
+}
+
+twinrender_result send_reply(const twinrender_engine* engine, const EngineReply& reply) {
+  if (engine == nullptr) {
+    return TWINRENDER_ERROR_INVALID_ARGUMENT;
+  }
+  return TEMP_FAILURE_RETRY(send(engine_socket_descriptor, &reply, sizeof reply, MSG_NOSIGNAL)) < 0
+             ? convert_socket_error()
+             : TWINRENDER_OK;
+}
+
+twinrender_request convert_request(const twinrender_engine& engine, const EngineRequest& message) {
+  if (message.type == TWINRENDER_REQUEST_RESET) {
+    return {.type = TWINRENDER_REQUEST_RESET};
+  }
+  const EngineMemoryHeader& header = engine.header;
+  const auto* avatar =
+      reinterpret_cast<const twinrender_entity*>(engine.memory + header.get_scene_offset(message.slot_index));
+  return {
+      .type = static_cast<twinrender_request_type>(message.type),
+      .tick = message.tick,
+      .state_tick = message.state_tick,
+      .pose = message.pose,
+      .avatar = avatar,
+      .entities = avatar + 1,
+      .entity_count = message.entity_count,
+      .frame = message.type == TWINRENDER_REQUEST_RENDER ? engine.memory + header.get_frame_offset(message.buffer_index)
+                                                         : nullptr,
+      .cosmetic_mask = message.has_mask != 0 ? engine.memory + header.get_mask_offset(message.buffer_index) : nullptr};
+}
+
+}  // namespace
+
+twinrender_result twinrender_engine_connect(twinrender_engine** engine) {
+  if (engine == nullptr) {
+    return TWINRENDER_ERROR_INVALID_ARGUMENT;
+  }
+  *engine = nullptr;
+  EngineMemoryHeader header;
+  if (pread(engine_memory_descriptor, &header, sizeof header, 0) != sizeof header ||
+      header.protocol_id != engine_protocol_id || fcntl(engine_socket_descriptor, F_SETFD, FD_CLOEXEC) != 0) {
+    return TWINRENDER_ERROR_SYSTEM;
+  }
+  void* memory =
+      mmap(nullptr, header.get_memory_size(), PROT_READ | PROT_WRITE, MAP_SHARED, engine_memory_descriptor, 0);
+  if (memory == MAP_FAILED) {
+    return TWINRENDER_ERROR_SYSTEM;
+  }
+  // The library links no C++ runtime, since an engine may have its own.
+  *engine = static_cast<twinrender_engine*>(std::malloc(sizeof **engine));
+  if (*engine == nullptr) {
+    munmap(memory, header.get_memory_size());
+    return TWINRENDER_ERROR_SYSTEM;
+  }
+  close(engine_memory_descriptor);
+  **engine = {header, static_cast<std::uint8_t*>(memory)};
+  return TWINRENDER_OK;
+}
+
+void twinrender_engine_destroy(twinrender_engine* engine) {
+  if (engine != nullptr) {
+    munmap(engine->memory, engine->header.get_memory_size());
+    close(engine_socket_descriptor);
+    std::free(engine);
+  }
+}
+
+twinrender_frame_format twinrender_engine_get_frame_format(const twinrender_engine* engine) {
+  const FrameFormat format = engine != nullptr ? engine->header.format : FrameFormat{};
+  return {format.width, format.height, format.has_alpha};
+}
+
+twinrender_result twinrender_engine_report_ready(twinrender_engine* engine, uint32_t flags) {
+  return send_reply(engine, {.type = EngineReplyType::ready, .flags = flags});
+}
+
+twinrender_result twinrender_engine_receive_request(twinrender_engine* engine, int timeout_ms,
+                                                    twinrender_request* request) {
+  if (engine == nullptr || request == nullptr) {
+    return TWINRENDER_ERROR_INVALID_ARGUMENT;
+  }
+  pollfd descriptor{engine_socket_descriptor, POLLIN};
+  if (const int count = poll(&descriptor, 1, timeout_ms); count <= 0) {
+    return count == 0 || errno == EINTR ? TWINRENDER_EMPTY : TWINRENDER_ERROR_SYSTEM;
+  }
+  EngineRequest message;
+  const ssize_t size = recv(engine_socket_descriptor, &message, sizeof message, MSG_DONTWAIT);
+  if (size != sizeof message) {
+    return size < 0 ? convert_socket_error() : TWINRENDER_ERROR_SESSION_CLOSED;
+  }
+  *request = convert_request(*engine, message);
+  return TWINRENDER_OK;
+}
+
+twinrender_result twinrender_engine_complete_request(twinrender_engine* engine, int64_t device_time_ns) {
+  return send_reply(engine, {.type = EngineReplyType::completed, .device_time_ns = device_time_ns});
+}

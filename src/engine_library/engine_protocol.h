@@ -1,0 +1,61 @@
+// What an edge and its engine process share. Messages on a SOCK_SEQPACKET socket order every access to the shared
+// memory, from which the edge reads only pixels and masks. See journal/engine-processes.md.
+#pragma once
+
+#include "twinrender/engine.h"
+#include "twinrender/renderer.h"
+
+namespace twinrender {
+
+/// Above those that a shell script can name.
+inline constexpr int engine_socket_descriptor = 20;
+inline constexpr int engine_memory_descriptor = 21;
+/// "TWINENG" and a version, which changes with anything in this file.
+inline constexpr std::uint64_t engine_protocol_id = 0x5457'494E'454E'4701;
+/// Bounds the incomplete requests.
+inline constexpr std::size_t engine_scene_slot_count = 8;
+
+/// Starts the shared memory. The scene slots and the frame buffers follow it.
+struct EngineMemoryHeader {
+  std::uint64_t protocol_id = engine_protocol_id;
+  FrameFormat format;
+  std::uint32_t entity_count_max = 0;
+
+  [[nodiscard]] static constexpr std::size_t align_offset(std::size_t offset) { return (offset + 63) / 64 * 64; }
+  /// A slot holds the avatar, then the entities.
+  [[nodiscard]] constexpr std::size_t get_scene_offset(std::size_t slot_index) const {
+    return align_offset(sizeof *this) + slot_index * (entity_count_max + std::size_t{1}) * sizeof(twinrender_entity);
+  }
+  [[nodiscard]] constexpr std::size_t get_frame_offset(std::size_t buffer_index) const {
+    return align_offset(get_scene_offset(engine_scene_slot_count)) +
+           buffer_index * align_offset(format.get_frame_size() + format.get_luma_size());
+  }
+  [[nodiscard]] constexpr std::size_t get_mask_offset(std::size_t buffer_index) const {
+    return get_frame_offset(buffer_index) + format.get_frame_size();
+  }
+  [[nodiscard]] constexpr std::size_t get_memory_size() const { return get_frame_offset(frames_in_flight_max); }
+};
+
+/// From the edge. It has no padding, which would pass the edge's stack to the engine.
+struct EngineRequest {
+  std::uint64_t tick = 0;
+  std::uint64_t state_tick = 0;
+  std::uint32_t entity_count = 0;
+  twinrender_pose pose{};
+  std::uint8_t type = 0;  ///< A twinrender_request_type.
+  std::uint8_t slot_index = 0;
+  std::uint16_t buffer_index = 0;
+  std::uint16_t has_mask = 0;
+};
+static_assert(std::has_unique_object_representations_v<EngineRequest>);
+
+enum class EngineReplyType : std::uint32_t { ready = 1, completed = 2 };
+
+/// From the engine. Every value of its bytes is defined.
+struct EngineReply {
+  EngineReplyType type{};
+  std::uint32_t flags = 0;
+  std::int64_t device_time_ns = 0;
+};
+
+}  // namespace twinrender

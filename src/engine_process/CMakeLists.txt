@@ -1,0 +1,1 @@
+twinrender_add_module(engine_process fmt::fmt Threads::Threads)

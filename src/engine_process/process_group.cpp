@@ -1,0 +1,177 @@
+#include "engine_process/process_group.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <poll.h>
+#include <spawn.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstring>
+#include <fstream>
+
+#include "engine_library/engine_protocol.h"
+
+namespace twinrender {
+namespace {
+
+constexpr std::size_t output_tail_size = 512;
+/// The default capacity of a pipe.
+constexpr std::size_t output_read_size = 65'536;
+/// Makes the kernel choose an engine before the edge when memory runs out.
+constexpr int oom_score_adjustment = 1000;
+
+std::array<OwnedDescriptor, 2> create_pipe() {
+  std::array<int, 2> ends{};
+  check_system_call(pipe2(ends.data(), O_CLOEXEC), "pipe2");
+  return {OwnedDescriptor(ends[0]), OwnedDescriptor(ends[1])};
+}
+
+/// The functions of posix_spawn() return their error number.
+void check_spawn_result(int error, const std::string& operation) {
+  if (error != 0) {
+    throw std::system_error(error, std::generic_category(), operation);
+  }
+}
+
+class SpawnOptions {
+ public:
+  /// The process gets its own group and the default signal state, whatever the calling thread blocks or ignores.
+  SpawnOptions() {
+    posix_spawn_file_actions_init(&actions_);
+    posix_spawnattr_init(&attributes_);
+    sigset_t signals;
+    sigemptyset(&signals);
+    posix_spawnattr_setsigmask(&attributes_, &signals);
+    sigfillset(&signals);
+    posix_spawnattr_setsigdefault(&attributes_, &signals);
+    posix_spawnattr_setflags(&attributes_, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
+  }
+  SpawnOptions(const SpawnOptions&) = delete;
+  SpawnOptions& operator=(const SpawnOptions&) = delete;
+  ~SpawnOptions() {
+    posix_spawnattr_destroy(&attributes_);
+    posix_spawn_file_actions_destroy(&actions_);
+  }
+
+  /// target is at most engine_memory_descriptor.
+  void pass_descriptor(int source, int target) {
+    // No target can replace this copy before it is passed.
+    copies_.emplace_back(check_system_call(fcntl(source, F_DUPFD_CLOEXEC, engine_memory_descriptor + 1), "fcntl"));
+    check_spawn_result(posix_spawn_file_actions_adddup2(&actions_, copies_.back().get_value(), target), "adddup2");
+  }
+
+  pid_t spawn_process(std::vector<std::string> command) {
+    check_spawn_result(posix_spawn_file_actions_addopen(&actions_, STDIN_FILENO, "/dev/null", O_RDONLY, 0), "addopen");
+    for (int descriptor = STDERR_FILENO + 1; descriptor < engine_socket_descriptor; ++descriptor) {
+      check_spawn_result(posix_spawn_file_actions_addclose(&actions_, descriptor), "addclose");
+    }
+    check_spawn_result(posix_spawn_file_actions_addclosefrom_np(&actions_, engine_memory_descriptor + 1),
+                       "addclosefrom");
+    std::vector<char*> arguments(command.size() + 1);
+    std::ranges::transform(command, arguments.begin(), [](std::string& argument) { return argument.data(); });
+    pid_t process_id = 0;
+    check_spawn_result(posix_spawnp(&process_id, arguments[0], &actions_, &attributes_, arguments.data(), environ),
+                       "cannot start the engine " + command[0]);
+    return process_id;
+  }
+
+ private:
+  posix_spawn_file_actions_t actions_{};
+  posix_spawnattr_t attributes_{};
+  std::vector<OwnedDescriptor> copies_;
+};
+
+}  // namespace
+
+ProcessGroup::ProcessGroup(const EngineProcessSettings& settings, int socket, int memory) : kill_pipe_(create_pipe()) {
+  start_process(settings, socket, memory);
+  try {
+    confine_process(settings);
+  } catch (...) {
+    reap_processes();
+    throw;
+  }
+}
+
+ProcessGroup::~ProcessGroup() {
+  reap_processes();
+}
+
+void ProcessGroup::start_process(const EngineProcessSettings& settings, int socket, int memory) {
+  SpawnOptions options;
+  options.pass_descriptor(socket, engine_socket_descriptor);
+  options.pass_descriptor(memory, engine_memory_descriptor);
+  if (!settings.should_forward_output) {
+    auto [reader, writer] = create_pipe();
+    check_system_call(fcntl(reader.get_value(), F_SETFL, O_NONBLOCK), "fcntl");
+    options.pass_descriptor(writer.get_value(), STDOUT_FILENO);
+    options.pass_descriptor(writer.get_value(), STDERR_FILENO);
+    output_ = std::move(reader);
+  }
+  process_id_ = options.spawn_process(settings.command);
+}
+
+void ProcessGroup::confine_process(const EngineProcessSettings& settings) {
+  // PR_SET_PDEATHSIG would reach no descendant, such as an engine that a script has started.
+  for (const OwnedDescriptor& end : kill_pipe_) {
+    check_system_call(fcntl(end.get_value(), F_SETOWN, -process_id_), "F_SETOWN");
+    check_system_call(fcntl(end.get_value(), F_SETSIG, SIGKILL), "F_SETSIG");
+    check_system_call(fcntl(end.get_value(), F_SETFL, O_ASYNC), "F_SETFL");
+  }
+  exit_descriptor_ =
+      OwnedDescriptor(check_system_call(static_cast<int>(syscall(SYS_pidfd_open, process_id_, 0)), "pidfd_open"));
+  if (settings.memory_bytes_max > 0) {
+    const rlimit limit{settings.memory_bytes_max, settings.memory_bytes_max};
+    check_system_call(prlimit(process_id_, RLIMIT_DATA, &limit, nullptr), "prlimit");
+  }
+  std::ofstream(fmt::format("/proc/{}/oom_score_adj", process_id_)) << oom_score_adjustment;
+}
+
+std::chrono::nanoseconds ProcessGroup::read_cpu_time() const {
+  timespec time{};
+  if (clockid_t clock_id{}; clock_getcpuclockid(process_id_, &clock_id) == 0) {
+    clock_gettime(clock_id, &time);
+  }
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+std::optional<std::string> ProcessGroup::wait_for_exit(std::chrono::milliseconds timeout) const {
+  pollfd descriptor{get_exit_descriptor(), POLLIN};
+  poll(&descriptor, 1, static_cast<int>(timeout.count()));
+  // The leader stays a zombie, so that no other process can take the group's id.
+  siginfo_t status{};
+  if (waitid(P_PID, process_id_, &status, WEXITED | WNOHANG | WNOWAIT) != 0 || status.si_pid == 0) {
+    return std::nullopt;
+  }
+  return fmt::format("{} {}", status.si_code == CLD_EXITED ? "exited with status" : "was ended by signal",
+                     status.si_status);
+}
+
+const std::string& ProcessGroup::read_output() {
+  std::array<char, output_read_size> buffer;  // NOLINT(cppcoreguidelines-pro-type-member-init): read() fills it.
+  if (const ssize_t size = read(output_.get_value(), buffer.data(), buffer.size()); size > 0) {
+    output_tail_.append(buffer.data(), size);
+    output_tail_.erase(0, output_tail_.size() - std::min(output_tail_.size(), output_tail_size));
+  }
+  return output_tail_;
+}
+
+void ProcessGroup::kill_processes() const {
+  kill(-process_id_, SIGKILL);
+  // The leader may have joined another group.
+  kill(process_id_, SIGKILL);
+}
+
+void ProcessGroup::reap_processes() const {
+  kill_processes();
+  TEMP_FAILURE_RETRY(waitpid(process_id_, nullptr, 0));
+  // An edge that is a container's first process has adopted the other members.
+  while (TEMP_FAILURE_RETRY(waitpid(-process_id_, nullptr, 0)) > 0) {
+  }
+}
+
+}  // namespace twinrender
