@@ -11,3 +11,11 @@ file(GLOB example_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/examples/engin
 add_library(engine_example_objects OBJECT ${example_sources})
 target_include_directories(engine_example_objects PRIVATE ${PROJECT_SOURCE_DIR}/include)
 
+# A program without the sanitizer's runtime cannot link an instrumented library.
+if(NOT TWINRENDER_SANITIZERS)
+  foreach(engine sparks godot)
+    add_test(NAME engine.installed_${engine}
+      COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/installed_engine_test.sh ${PROJECT_BINARY_DIR} ${engine})
+    set_tests_properties(engine.installed_${engine} PROPERTIES TIMEOUT 600 PROCESSORS 4)
+  endforeach()
+endif()

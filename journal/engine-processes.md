@@ -1,0 +1,47 @@
+# Engine processes
+
+## Problem
+
+A study ran an OpenGL ES game and Godot 3.2.3 in one process per session, behind a hand-written `Renderer`. With 4 ms per frame, two
+cores admitted all 16 players, who missed half their refreshes. One hung engine froze all 11 other players. Godot loaded in 0.55 s,
+took 1.6 ms per frame and 161 MB, and exited in 0.8 s. Every studio would have written its own supervision, too.
+
+## Transport
+
+| Option | Outcome |
+| --- | --- |
+| Rings with atomic indices and a futex in shared memory | Not built. The edge would have to validate each index, and could not wait for a futex and an exit at once. |
+| Frames over a socket, as in the study | Two copies in the kernel, and a partial frame blocks the reader |
+| **Requests and replies on a `SOCK_SEQPACKET` socket, scenes and frames in a sealed memfd** | The edge reads nothing but pixels from memory. A reply is 16 bytes that are valid for any value. |
+
+The edge copies each frame, so that an engine cannot change it between the checksum, the signature and the encoder.
+
+A supervisor thread per engine waits for the socket and a pidfd. Waiting in `submit_frame()` would save that thread, but would allow
+only one frame in flight, and would not notice the exit of an idle engine. A timeout counts at most 400 ms per check, so that a
+paused machine does not lose all its engines.
+
+## Cleanup after SIGKILL
+
+| Option | Why not |
+| --- | --- |
+| The engine exits when its socket closes | A hung one does not |
+| `PR_SET_PDEATHSIG` | It reaches only the child, not the Godot that a script or a bridge has started, and `posix_spawn()` cannot set it |
+| A PID namespace or a cgroup | They need privileges that the systemd unit denies |
+| A watchdog process | One more process, which can be killed as well |
+
+The edge instead keeps both ends of a pipe with `O_ASYNC`, whose owner is the engine's process group and whose signal is `SIGKILL`.
+However the edge ends, the kernel closes one end first, and the other signals the group.
+
+## Accounting
+
+The pool measures the processes below each renderer's thread, so it also counts an engine that a game starts by itself. The
+supervisor adds the leader's CPU time, which the pool reads only after a call, and the device time that the engine claims, limited
+to the time for which its request was the oldest.
+
+## Godot
+
+Debian ships no GDNative headers, and its binary exports no API. A script's `File` refuses pipes and sockets. So a bridge in C relays
+over loopback TCP. Godot runs with `--fixed-fps 60 --disable-render-loop`, and draws offscreen once per request.
+
+The first pictures showed a twin's particles flying three times as high as the source's. The scene had used `preprocess`, and now
+simulates 60 ticks before it reports that it is ready. The gate had accepted that twin, as a mask allows.
