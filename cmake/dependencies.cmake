@@ -1,13 +1,32 @@
+# The server needs the defaults of these three. See docs/porting.md.
+include(CMakeDependentOption)
+cmake_dependent_option(TWINRENDER_CLIENT_THREADS "Include the handles that have their own threads and sockets" ON
+  TWINRENDER_CLIENT_ONLY ON)
+cmake_dependent_option(TWINRENDER_USE_OPENH264 "Include a software decoder for the codec h264" ON
+  TWINRENDER_CLIENT_ONLY ON)
+# BearSSL is portable C, but takes about 20 µs per datagram. Turn it on where OpenSSL is unavailable or too large. See
+# journal/portable-client.md.
+cmake_dependent_option(TWINRENDER_USE_BEARSSL "Compute AES-GCM and SHA-256 with BearSSL instead of OpenSSL" OFF
+  TWINRENDER_CLIENT_ONLY OFF)
+
 find_package(PkgConfig REQUIRED)
-find_package(Threads REQUIRED)
-find_package(OpenSSL 3.0 REQUIRED)
+if(TWINRENDER_CLIENT_THREADS)
+  find_package(Threads REQUIRED)
+endif()
+if(TWINRENDER_USE_BEARSSL)
+  find_library(bearssl_library bearssl REQUIRED)
+else()
+  find_package(OpenSSL 3.0 REQUIRED)
+endif()
 find_package(absl REQUIRED)
 find_package(fmt REQUIRED)
 find_package(hwy REQUIRED)
 find_path(protozero_directory protozero/pbf_reader.hpp REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(lz4 REQUIRED IMPORTED_TARGET liblz4)
-pkg_check_modules(openh264 REQUIRED IMPORTED_TARGET openh264)
+if(TWINRENDER_USE_OPENH264)
+  pkg_check_modules(openh264 REQUIRED IMPORTED_TARGET openh264)
+endif()
 if(NOT TWINRENDER_CLIENT_ONLY)
   find_package(PNG REQUIRED)
   find_package(ZLIB REQUIRED)

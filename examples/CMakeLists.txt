@@ -7,8 +7,10 @@ find_package(twinrender 0.1 REQUIRED)
 add_executable(lanterns lanterns.cpp)
 target_link_libraries(lanterns PRIVATE twinrender::server twinrender::heap)
 
-add_executable(play play.c)
-target_link_libraries(play PRIVATE twinrender::client)
+foreach(name play play_hosted)
+  add_executable(${name} ${name}.c)
+  target_link_libraries(${name} PRIVATE twinrender::client)
+endforeach()
 
 find_package(SDL2 CONFIG QUIET)
 if(SDL2_FOUND)

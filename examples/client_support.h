@@ -30,10 +30,14 @@ static inline int64_t get_time_ns(void) {
   return now.tv_sec * ns_per_s + now.tv_nsec;
 }
 
+static inline int64_t get_next_refresh_ns(int refresh_rate_hz) {
+  const int64_t interval_ns = ns_per_s / refresh_rate_hz;
+  return (get_time_ns() / interval_ns + 1) * interval_ns;
+}
+
 /// Stands for xrWaitFrame(): sleeps until drawing_time_ns before the next refresh, and returns its display time.
 static inline int64_t wait_for_refresh(int refresh_rate_hz, int64_t drawing_time_ns) {
-  const int64_t interval_ns = ns_per_s / refresh_rate_hz;
-  const int64_t wake_ns = (get_time_ns() / interval_ns + 1) * interval_ns;
+  const int64_t wake_ns = get_next_refresh_ns(refresh_rate_hz);
   const struct timespec wake_time = {wake_ns / ns_per_s, wake_ns % ns_per_s};
   clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &wake_time, NULL);
   return wake_ns + drawing_time_ns;

@@ -1,8 +1,8 @@
 // The C API of libtwinrender_client: one player's connection. See docs/integration.md.
 //
-// No function waits for the network, resolves a name or throws. Each handle has a network thread and a video thread,
-// and shares nothing with other handles. Any thread may call any function, except during or after
-// twinrender_client_destroy().
+// No function waits for the network, resolves a name or throws. A handle shares nothing with other handles. Unless it
+// comes from client_host.h, it has a network thread and a video thread, and any thread may call any function, except
+// during or after twinrender_client_destroy().
 #ifndef TWINRENDER_CLIENT_H
 #define TWINRENDER_CLIENT_H
 

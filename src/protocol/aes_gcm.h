@@ -8,7 +8,7 @@
 
 namespace twinrender {
 
-/// AES-128-GCM under one key. Calls come from one thread. The build links one of two implementations.
+/// AES-128-GCM under one key. Calls come from one thread. The build links one of three implementations.
 class AesGcm {
  public:
   static constexpr std::size_t tag_size = 16;

@@ -24,7 +24,7 @@ bool has_ambiguous_number(std::string_view host) {
   while (!host.empty()) {
     const std::string_view digits = host.substr(0, host.find('.'));
     std::uint64_t number = 0;
-    std::from_chars(digits.begin(), digits.end(), number);
+    std::from_chars(digits.data(), digits.data() + digits.size(), number);
     if (digits.starts_with('0') && number > 7) {
       return true;
     }
@@ -51,8 +51,8 @@ HostAndPort split_address(std::string_view text) {
   }
   const std::string_view port_text = text.substr(separator + 1);
   std::uint16_t port = 0;
-  const auto [end, error] = std::from_chars(port_text.begin(), port_text.end(), port);
-  if (error != std::errc{} || end != port_text.end()) {
+  const auto [end, error] = std::from_chars(port_text.data(), port_text.data() + port_text.size(), port);
+  if (error != std::errc{} || end != port_text.data() + port_text.size()) {
     throw InputError(fmt::format("the port of address \"{}\" must be an integer from 0 to 65535", text));
   }
   return {std::string(host), port};

@@ -1,3 +1,10 @@
-twinrender_add_shared_library(client application_decoder.cpp c_api.cpp linux_client_socket.cpp settings_conversion.cpp
-  threaded_client.cpp)
-target_link_libraries(twinrender_client_shared PRIVATE twinrender_client twinrender_system Threads::Threads)
+twinrender_add_shared_library(client c_api.cpp client_core.cpp hosted_api.cpp settings_conversion.cpp)
+target_link_libraries(twinrender_client_shared PRIVATE twinrender_client twinrender_system)
+if(NOT TWINRENDER_USE_BEARSSL)
+  target_sources(twinrender_client_shared PRIVATE openssl_initialization.cpp)
+endif()
+if(TWINRENDER_CLIENT_THREADS)
+  file(GLOB threaded_sources CONFIGURE_DEPENDS threaded/*.cpp)
+  target_sources(twinrender_client_shared PRIVATE ${threaded_sources})
+  target_link_libraries(twinrender_client_shared PRIVATE Threads::Threads)
+endif()

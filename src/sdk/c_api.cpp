@@ -1,20 +1,8 @@
-#include <openssl/crypto.h>
-
+// The functions of client.h that apply to a handle of any host.
 #include "protocol/overloaded.h"
-#include "sdk/application_decoder.h"
-#include "sdk/settings_conversion.h"
+#include "sdk/handle.h"
 
 using namespace twinrender;
-
-// NOLINTNEXTLINE(readability-identifier-naming): the C header names it.
-struct twinrender_client {
-  std::size_t frame_size;
-  /// Only twinrender_client_get_frame() may call twinrender_settings::decode_frame.
-  bool should_decode_in_get_frame;
-  ThreadedClient connection;
-  /// Of the last handover that the application has polled. The connection's lock guards it.
-  std::optional<GateFailure> gate_failure;
-};
 
 namespace {
 
@@ -25,32 +13,6 @@ constexpr double refresh_rate_max_hz = 1000;
 constexpr double view_margin_max_degrees_per_s = 1000;
 /// A display time or a sample time further from now than this was read from another clock.
 constexpr Duration time_offset_max = 1s;
-
-/// A handle may outlive main(), so OpenSSL must not free its global state in an exit handler. Its first initialization
-/// decides that, and the application's own comes after this library's constructors, of which this is the first.
-[[gnu::constructor(101)]] void disable_openssl_cleanup() {
-  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
-}
-
-twinrender_result catch_errors(const auto& operation) noexcept {
-  try {
-    return operation();
-  } catch (const ArgumentError& error) {
-    return error.result;
-  } catch (const std::system_error&) {
-    return TWINRENDER_ERROR_SYSTEM;
-  } catch (const std::bad_alloc&) {
-    return TWINRENDER_ERROR_SYSTEM;
-  } catch (...) {
-    return TWINRENDER_ERROR_INTERNAL;
-  }
-}
-
-twinrender_result call_client(twinrender_client* handle, bool are_arguments_valid, const auto& operation) noexcept {
-  return handle != nullptr && are_arguments_valid
-             ? catch_errors([&] { return handle->connection.run_locked(operation); })
-             : TWINRENDER_ERROR_INVALID_ARGUMENT;
-}
 
 void copy_text(std::string_view text, std::span<char> destination) {
   destination[text.copy(destination.data(), destination.size() - 1)] = '\0';
@@ -119,25 +81,6 @@ twinrender_event convert_event(const ClientEvent& client_event) {
   return event;
 }
 
-/// create_codec returns the StreamCodec for a FrameFormat.
-twinrender_result connect_client(const twinrender_settings* settings, twinrender_client** client,
-                                 const auto& create_codec) {
-  if (client != nullptr) {
-    *client = nullptr;
-  }
-  if (settings == nullptr || client == nullptr) {
-    return TWINRENDER_ERROR_INVALID_ARGUMENT;
-  }
-  return catch_errors([&] {
-    const ClientSettings converted = convert_settings(*settings);
-    const bool has_decode_frame = settings->decode_frame != nullptr;
-    *client = new twinrender_client{
-        converted.frame_format.get_frame_size(), has_decode_frame,
-        ThreadedClient(converted, create_codec(converted.frame_format), create_clock(*settings), !has_decode_frame)};
-    return TWINRENDER_OK;
-  });
-}
-
 }  // namespace
 
 const char* twinrender_describe_result(int result) {
@@ -147,7 +90,8 @@ const char* twinrender_describe_result(int result) {
     case TWINRENDER_EMPTY:
       return "there is no new frame or event";
     case TWINRENDER_ERROR_INVALID_ARGUMENT:
-      return "a required pointer is null, or a size, position, rate or time is out of range";
+      return "a required pointer is null, a size, position, rate or time is out of range, or the call does not apply "
+             "to this kind of handle";
     case TWINRENDER_ERROR_INVALID_CREDENTIALS:
       return "credentials must be the 232 hexadecimal digits of `twinrender token issue`, for the handle's session";
     case TWINRENDER_ERROR_INVALID_SITE:
@@ -165,7 +109,7 @@ const char* twinrender_describe_result(int result) {
     case TWINRENDER_ERROR_SESSION_CLOSED:
       return "the handle has ended for the reason in TWINRENDER_EVENT_SESSION_EXPIRED; connect a new one";
     case TWINRENDER_ERROR_SYSTEM:
-      return "the system refused memory, a socket or a thread; destroy the handle";
+      return "the system refused memory, a socket, a thread or random bytes; destroy the handle";
     case TWINRENDER_ERROR_INTERNAL:
       return "an invariant failed or a callback threw; read twinrender_status.failure and destroy the handle";
     default:
@@ -175,22 +119,6 @@ const char* twinrender_describe_result(int result) {
 
 size_t twinrender_get_frame_size(twinrender_frame_format format) {
   return convert_frame_format(format).value_or(FrameFormat{}).get_frame_size();
-}
-
-twinrender_result twinrender_client_connect(const twinrender_settings* settings, twinrender_client** client) {
-  return connect_client(settings, client, [&](const FrameFormat& format) { return create_decoder(*settings, format); });
-}
-
-twinrender_result twinrender_client_connect_with_decoder(const twinrender_settings* settings,
-                                                         const twinrender_decoder* decoder,
-                                                         twinrender_client** client) {
-  return connect_client(settings, client, [&](const FrameFormat& /*format*/) {
-    if (decoder == nullptr || decoder->create == nullptr || decoder->decode == nullptr || decoder->destroy == nullptr ||
-        settings->codec != nullptr || settings->decode_frame != nullptr) {
-      throw ArgumentError{TWINRENDER_ERROR_INVALID_CODEC};
-    }
-    return adapt_application_decoder(*decoder);
-  });
 }
 
 void twinrender_client_destroy(twinrender_client* client) {
@@ -371,7 +299,7 @@ twinrender_result twinrender_client_get_status(twinrender_client* client, twinre
   *status = {};
   return catch_errors([&] {
     try {
-      return client->connection.run_locked([&](Client& core, TimePoint /*now*/) {
+      return run_client_operation(*client, [&](Client& core, TimePoint /*now*/) {
         const ClientStatus client_status = core.get_status();
         status->pending_input_count = client_status.pending_input_count;
         status->rejected_datagram_count = client_status.rejected_datagram_count;

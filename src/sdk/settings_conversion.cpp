@@ -88,8 +88,8 @@ SessionCredentials parse_credentials(const char* text) {
   Bytes bytes = encode_message(SessionCredentials{});
   check_argument(digits.size() == 2 * bytes.size(), TWINRENDER_ERROR_INVALID_CREDENTIALS);
   for (std::size_t index = 0; index < bytes.size(); ++index) {
-    const std::string_view pair = digits.substr(2 * index, 2);
-    check_argument(std::from_chars(pair.begin(), pair.end(), bytes[index], 16).ptr == pair.end(),
+    const char* pair = &digits[2 * index];
+    check_argument(std::from_chars(pair, pair + 2, bytes[index], 16).ptr == pair + 2,
                    TWINRENDER_ERROR_INVALID_CREDENTIALS);
   }
   return decode_message<SessionCredentials>(bytes).value();
@@ -119,7 +119,7 @@ std::unique_ptr<StreamCodec> create_decoder(const twinrender_settings& settings,
   }
 }
 
-ThreadedClient::Clock create_clock(const twinrender_settings& settings) {
+std::function<TimePoint()> create_clock(const twinrender_settings& settings) {
   if (settings.get_time_ns == nullptr) {
     return &std::chrono::steady_clock::now;
   }

@@ -1,8 +1,11 @@
 // Validates the C API's settings and converts them to the client's types.
 #pragma once
 
-#include "sdk/threaded_client.h"
+#include <functional>
+
+#include "client/api/client_settings.h"
 #include "twinrender/client.h"
+#include "twinrender/stream_codec.h"
 
 namespace twinrender {
 
@@ -18,6 +21,6 @@ struct ArgumentError {
 [[nodiscard]] ClientSettings convert_settings(const twinrender_settings& settings);
 [[nodiscard]] std::unique_ptr<StreamCodec> create_decoder(const twinrender_settings& settings,
                                                           const FrameFormat& format);
-[[nodiscard]] ThreadedClient::Clock create_clock(const twinrender_settings& settings);
+[[nodiscard]] std::function<TimePoint()> create_clock(const twinrender_settings& settings);
 
 }  // namespace twinrender

@@ -1,7 +1,8 @@
 twinrender_add_test(sdk twinrender::client twinrender_program twinrender_creatures)
 
 # Applies this project's warnings and linters to the examples.
-add_library(example_objects OBJECT ${PROJECT_SOURCE_DIR}/examples/lanterns.cpp ${PROJECT_SOURCE_DIR}/examples/play.c)
+file(GLOB client_examples CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/examples/play*.c)
+add_library(example_objects OBJECT ${PROJECT_SOURCE_DIR}/examples/lanterns.cpp ${client_examples})
 find_package(SDL2 CONFIG QUIET)
 if(SDL2_FOUND)
   file(GLOB desktop_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/examples/desktop/*.c)
@@ -24,6 +25,9 @@ if(NOT TWINRENDER_SANITIZERS)
   add_test(NAME sdk.installed_desktop_client
     COMMAND xvfb-run --auto-servernum ${CMAKE_CURRENT_SOURCE_DIR}/desktop_client_test.sh ${PROJECT_BINARY_DIR})
   set_tests_properties(sdk.installed_package sdk.installed_desktop_client PROPERTIES TIMEOUT 900 PROCESSORS 2)
-  add_test(NAME sdk.aarch64_client COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/aarch64_client_test.sh $<TARGET_FILE:twinrender>)
-  set_tests_properties(sdk.aarch64_client PROPERTIES TIMEOUT 1800 PROCESSORS 4)
+  foreach(preset aarch64 armhf)
+    add_test(NAME sdk.${preset}_client
+      COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/cross_client_test.sh $<TARGET_FILE:twinrender> ${preset})
+    set_tests_properties(sdk.${preset}_client PROPERTIES TIMEOUT 1800 PROCESSORS 4)
+  endforeach()
 endif()

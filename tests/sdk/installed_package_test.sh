@@ -44,5 +44,6 @@ jq --exit-status '.frames_displayed > 0 and (.violations | .order == null and .g
 build/lanterns cluster up cluster --scenario scenario.toml
 mapfile -t settings < <(build/lanterns client-settings --config cluster/cluster.toml | jq --raw-output '.. | scalars')
 ./play "$(build/lanterns token issue --config cluster/cluster.toml)" "${settings[@]}"
+build/play_hosted "$(build/lanterns token issue --config cluster/cluster.toml)" "${settings[@]}"
 settings[0]=1
 [[ "$(build/play "$(build/lanterns token issue --config cluster/cluster.toml)" "${settings[@]}")" == *'refused: incompatible' ]]

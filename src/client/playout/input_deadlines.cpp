@@ -23,7 +23,7 @@ void InputDeadlines::record_status(const StreamStatus& status, const Presentatio
   for (Input& input : inputs_) {
     const InputSequence index = input.sequence - status.first_acknowledged_sequence;
     if (!input.tick && index < status.acknowledged_ticks.size() && timeline.is_started()) {
-      input.tick = status.acknowledged_ticks[index];
+      input.tick = status.acknowledged_ticks[static_cast<std::size_t>(index)];
       // An input that has waited for the join or for a failover says little about the next ones.
       const Duration wait_time = timeline.get_seal_time(*input.tick) - input.send_time - input.transit_time;
       mean_wait_time_ +=

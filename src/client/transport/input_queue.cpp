@@ -124,7 +124,8 @@ bool InputQueue::is_rolled_back(const FrameHeader& header, const StreamStatus& s
       // Without the input's tick the digest is unknown, and a later frame decides.
       return false;
     }
-    digest = update_input_digest(digest, sequence, status.acknowledged_ticks[index], *payload);
+    digest =
+        update_input_digest(digest, sequence, status.acknowledged_ticks[static_cast<std::size_t>(index)], *payload);
   }
   return sequence != header.input_sequence || digest != header.input_digest;
 }

@@ -17,8 +17,9 @@ class ReferenceSlots {
  public:
   /// Returns null for a tick of 0, and for one that is in no slot.
   [[nodiscard]] const ReferenceFrame* find_frame(Tick tick) const {
-    const auto* frame = std::ranges::find(slots_, tick, &ReferenceFrame::tick);
-    return tick == 0 || frame == slots_.end() ? nullptr : frame;
+    const std::span slots(slots_);
+    const auto frame = std::ranges::find(slots, tick, &ReferenceFrame::tick);
+    return tick == 0 || frame == slots.end() ? nullptr : &*frame;
   }
 
   /// Returns the slot of link's frame. No later frame references the one in slot 0, so that one moves there and is

@@ -8,7 +8,7 @@
 
 #include "client/transport/flow_monitor.h"
 #include "runtime/address_text.h"
-#include "sdk/client_socket.h"
+#include "sdk/threaded/client_socket.h"
 
 namespace twinrender {
 namespace {

@@ -1,4 +1,4 @@
-#include "sdk/application_decoder.h"
+#include "sdk/threaded/application_decoder.h"
 
 #include <atomic>
 #include <future>
