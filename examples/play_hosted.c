@@ -78,7 +78,7 @@ int main(int argc, char** argv) {
   }
   const twinrender_host host = {send_datagram, fill_random, &sockets};
   twinrender_client* client = NULL;
-  check_result(twinrender_client_connect_with_host(&settings, &host, &client));
+  check_result(twinrender_client_connect_with_host(&settings, &host, NULL, &client));
 
   const size_t frame_size = twinrender_get_frame_size(settings.frame_format);
   uint8_t* pixels = malloc(frame_size);

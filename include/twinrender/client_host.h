@@ -7,7 +7,7 @@
 #define TWINRENDER_CLIENT_HOST_H
 
 // NOLINTBEGIN(modernize-use-using, readability-identifier-naming): this is C, with C's naming conventions.
-#include "twinrender/client.h"
+#include "twinrender/client_decoder.h"
 
 #ifdef __cplusplus
 extern "C" {
@@ -38,8 +38,10 @@ typedef struct twinrender_host {
 } twinrender_host;
 
 /// As twinrender_client_connect(), but the handle uses host, which it copies, and has no thread.
-/// twinrender_settings.get_time_ns is its only clock.
+/// twinrender_settings.get_time_ns is its only clock. Unless decoder is null, it is as in
+/// twinrender_client_connect_with_async_decoder().
 twinrender_result twinrender_client_connect_with_host(const twinrender_settings* settings, const twinrender_host* host,
+                                                      const twinrender_async_decoder* decoder,
                                                       twinrender_client** client);
 /// Passes a datagram from any edge and any open flow. One that is not authentic only counts in twinrender_status.
 twinrender_result twinrender_client_receive_datagram(twinrender_client* client, const uint8_t* data, size_t size);

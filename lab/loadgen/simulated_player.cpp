@@ -206,8 +206,13 @@ void SimulatedPlayer::create_client() {
     }
   }
   DatagramSender& link_sender = *this;
-  client_ = std::make_unique<Client>(std::move(settings), options_.codec ? *options_.codec : *context_.codec,
-                                     link_sender, client_random_);
+  if (options_.decoders != nullptr) {
+    client_ = std::make_unique<Client>(std::move(settings), *options_.decoders, link_sender, client_random_);
+    client_->defer_video_work();
+  } else {
+    client_ = std::make_unique<Client>(std::move(settings), options_.codec ? *options_.codec : *context_.codec,
+                                       link_sender, client_random_);
+  }
   client_->set_overlap_observer(options_.overlap_observer);
   client_->set_pose(client_time_, head_.get_pose(client_time_));
   if (position) {

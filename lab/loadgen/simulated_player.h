@@ -22,6 +22,8 @@ struct PlayerOptions {
   std::uint64_t first_packet_number = 0;
   /// Replaces PlayerContext::codec, unless it is null.
   std::shared_ptr<StreamCodec> codec;
+  /// Replaces both, unless it is null. The host then does the video work.
+  DecoderFactory* decoders = nullptr;
   /// Changes the settings before the client starts.
   std::function<void(ClientSettings&)> configure_client;
   /// See Client::set_overlap_observer().

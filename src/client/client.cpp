@@ -1,5 +1,6 @@
 #include "client/client.h"
 
+#include "client/decoding/synchronous_decoder.h"
 #include "client/freeze_classifier.h"
 #include "client/outage_reporter.h"
 #include "client/presentation/presenter.h"
@@ -20,7 +21,9 @@ constexpr std::size_t rollback_report_site_count = server_sample_size * server_s
 class Client::Implementation {
  public:
   Implementation(ClientSettings settings, StreamCodec& codec, DatagramSender& sender, RandomSource& random)
-      : context(std::move(settings), codec, sender, random) {}
+      : own_decoders(codec), context(std::move(settings), *own_decoders, sender, random) {}
+  Implementation(ClientSettings settings, DecoderFactory& decoders, DatagramSender& sender, RandomSource& random)
+      : context(std::move(settings), decoders, sender, random) {}
 
   bool handle_datagram(TimePoint now, MutableByteView datagram) {
     const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
@@ -99,6 +102,7 @@ class Client::Implementation {
     }
   }
 
+  std::optional<SynchronousDecoderFactory> own_decoders;
   ClientContext context;
   bool is_video_work_deferred = false;
   TimePoint deadline;
@@ -116,6 +120,9 @@ class Client::Implementation {
 
 Client::Client(ClientSettings settings, StreamCodec& codec, DatagramSender& sender, RandomSource& random)
     : implementation_(std::make_unique<Implementation>(std::move(settings), codec, sender, random)) {}
+
+Client::Client(ClientSettings settings, DecoderFactory& decoders, DatagramSender& sender, RandomSource& random)
+    : implementation_(std::make_unique<Implementation>(std::move(settings), decoders, sender, random)) {}
 
 Client::~Client() = default;
 
@@ -261,10 +268,14 @@ void Client::defer_video_work() {
 }
 
 bool Client::has_video_work() const {
-  return implementation_->presenter.has_work();
+  return implementation_->context.decoders.has_deferred_call() || implementation_->presenter.has_work();
 }
 
 VideoStep Client::run_video_work(TimePoint now, const UnlockedRunner& run_unlocked) {
+  if (DecoderFactory& decoders = implementation_->context.decoders; decoders.has_deferred_call()) {
+    decoders.run_deferred_call(run_unlocked);
+    return VideoStep::other;
+  }
   return implementation_->presenter.run_work(now, run_unlocked);
 }
 
@@ -274,6 +285,22 @@ void Client::record_video_work_time(VideoStep step, Duration duration) {
   } else if (step == VideoStep::decode) {
     implementation_->context.playout.record_decode_time(duration);
   }
+}
+
+bool Client::handle_decoder_report(TimePoint now, DecoderId decoder_id, const DecoderReport& report) {
+  for (Stream* stream : implementation_->attempts.get_streams()) {
+    DecodeQueue* queue = stream != nullptr ? stream->get_decode_queue().get() : nullptr;
+    if (queue != nullptr && queue->has_decoder() && queue->get_decoder_id() == decoder_id &&
+        !implementation_->attempts.is_closed()) {
+      const auto [is_accepted, latency] = queue->handle_report(now, report);
+      if (latency) {
+        implementation_->context.playout.record_decode_latency(*latency);
+      }
+      stream->handle_decoder_progress();
+      return is_accepted;
+    }
+  }
+  return false;
 }
 
 std::optional<ClientEvent> Client::poll_event() {

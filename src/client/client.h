@@ -18,6 +18,8 @@ class Client {
  public:
   /// Clients of one thread may share codec.
   Client(ClientSettings settings, StreamCodec& codec, DatagramSender& sender, RandomSource& random);
+  /// The host of asynchronous decoders must call defer_video_work().
+  Client(ClientSettings settings, DecoderFactory& decoders, DatagramSender& sender, RandomSource& random);
   ~Client();
 
   InputResult send_input(TimePoint now, ByteView payload);
@@ -50,7 +52,7 @@ class Client {
 
   /// Call it once per refresh, at most 1 ms before display_time or as late as the application can. Returns the new
   /// frame for that refresh, copied to pixels, or nothing if the previous image stays. pixels has
-  /// FrameFormat::get_frame_size() bytes.
+  /// FrameFormat::get_frame_size() bytes, or none if the decoders have surfaces.
   [[nodiscard]] std::optional<PresentedFrame> get_frame(TimePoint now, TimePoint display_time, MutableByteView pixels);
 
   /// Decoding and the similarity gate's comparisons are the video work. handle_datagram() and get_frame() do it before
@@ -61,6 +63,9 @@ class Client {
   VideoStep run_video_work(TimePoint now, const UnlockedRunner& run_unlocked);
   /// Records how long step took. Frames are requested earlier by as much.
   void record_video_work_time(VideoStep step, Duration duration);
+  /// Returns false if the client no longer needs the decoder or the frame. It then does not own a surface in report.
+  /// Pixels have FrameFormat::get_frame_size() bytes.
+  bool handle_decoder_report(TimePoint now, DecoderId decoder_id, const DecoderReport& report);
 
   [[nodiscard]] std::optional<ClientEvent> poll_event();
   /// Ends the session and reports every unfinished attempt.

@@ -89,7 +89,7 @@ void OutageReporter::examine_stream(const Stream& stream) {
   const TimePoint time = stream.get_receive_time();
   const DecoderFeedback& feedback = stream.get_feedback();
   const Tick state_tick = stream.get_status().state_tick;
-  if (feedback.failed_tick > feedback.decoded_tick) {
+  if (feedback.failed_tick > feedback.decoded_tick || stream.get_decode_queue()->is_waiting_for_decoder()) {
     record_evidence(time, OutageReason::undecodable_frames);
   } else if (state_tick != 0 && stream.get_round_trip() <= long_round_trip && context_.timeline.is_started() &&
              is_state_stale(state_tick, get_status_tick(time, context_.timeline, stream.get_status()))) {

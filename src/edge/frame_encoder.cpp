@@ -17,6 +17,7 @@ void FrameEncoder::handle_update(const StreamUpdate& update) {
   is_loss_expected_ = update.parity_count > 0;
   requested_tick_ = std::max(requested_tick_, update.request.tick);
   signature_percent_ = update.signature_percent;
+  has_client_surfaces_ = update.has_surfaces;
   handle_feedback(update.feedback);
 }
 
@@ -36,7 +37,8 @@ MutableByteView FrameEncoder::encode_payload(FrameHeader header, const StreamSta
   if (frame.is_compared) {
     const FrameFormat& format = context_.game.get_profile().frame_format;
     const CosmeticMask mask = CosmeticMask::create_from_pixels(format, frame.cosmetic_mask);
-    signature = is_lossless ? encode_mask_signature(mask) : compute_signature(format, frame.pixels, mask);
+    signature = is_lossless && !has_client_surfaces_ ? encode_mask_signature(mask)
+                                                     : compute_signature(format, frame.pixels, mask);
   }
   // A blackout drops updates and frames alike, and waiting for the client to report the loss would take a round trip.
   // On a clean link, one absent update is more likely late, and an older reference enlarges the frame.

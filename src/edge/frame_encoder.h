@@ -34,6 +34,7 @@ class FrameEncoder {
   bool has_missed_update_ = false;
   bool is_loss_expected_ = false;
   bool should_send_checksum_ = false;
+  bool has_client_surfaces_ = false;
 };
 
 }  // namespace twinrender

@@ -137,13 +137,16 @@ struct StreamUpdate {
   std::uint8_t signature_percent = 0;  ///< See has_signature.
   bool is_path_long = false;           ///< The path is noisy, or longer than a direct radio link.
   std::uint8_t loss_percent = 0;       ///< Of the stream's datagrams of about the last 0.5 s.
+  /// The client cannot read its pictures, so it needs signatures even with a lossless codec.
+  bool has_surfaces = false;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.send_time, self.role, self.timeline_id, self.clock_epoch, self.request, self.render_budget,
           self.downlink_margin_ms, self.seal_budget_ms, self.parity_count, self.frame_rate, self.site_update_checksum,
           self.inputs, self.stall_report, self.feedback, self.unacknowledged_tick_count_max,
           Compact(self.bitrate_kbit_per_s), self.should_send_checksum, self.should_send_pairs,
-          Compact(self.pacing_kbit_per_s), self.signature_percent, self.is_path_long, self.loss_percent);
+          Compact(self.pacing_kbit_per_s), self.signature_percent, self.is_path_long, self.loss_percent,
+          self.has_surfaces);
   }
   static constexpr std::size_t fixed_field_count = 22;
 };

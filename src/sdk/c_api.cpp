@@ -1,6 +1,7 @@
-// The functions of client.h that apply to a handle of any host.
+// The functions that an application calls on a handle of any host.
 #include "protocol/overloaded.h"
 #include "sdk/handle.h"
+#include "twinrender/client_decoder.h"
 
 using namespace twinrender;
 
@@ -81,6 +82,36 @@ twinrender_event convert_event(const ClientEvent& client_event) {
   return event;
 }
 
+/// Writes either pixels or surface. frame may be null.
+twinrender_result present_frame(twinrender_client& client, std::int64_t display_time_ns, MutableByteView pixels,
+                                twinrender_surface* surface, twinrender_frame* frame) {
+  return call_client(&client, true, [&](Client& core, TimePoint now) {
+    const TimePoint display_time{Duration(display_time_ns)};
+    if (display_time > now + time_offset_max) {
+      return TWINRENDER_ERROR_INVALID_ARGUMENT;
+    }
+    // The application was suspended after it had predicted display_time.
+    if (display_time < now - time_offset_max) {
+      return TWINRENDER_EMPTY;
+    }
+    while (client.should_decode_in_get_frame && core.has_video_work()) {
+      core.run_video_work(now, run_in_place);
+    }
+    const std::optional<PresentedFrame> presented = core.get_frame(now, display_time, pixels);
+    if (!presented) {
+      return TWINRENDER_EMPTY;
+    }
+    if (surface != nullptr) {
+      const auto& [decoder_id, value, correction] = presented->surface.value();
+      *surface = {decoder_id, value, correction.gain, correction.offset};
+    }
+    if (frame != nullptr) {
+      *frame = convert_frame(*presented);
+    }
+    return TWINRENDER_OK;
+  });
+}
+
 }  // namespace
 
 const char* twinrender_describe_result(int result) {
@@ -101,7 +132,8 @@ const char* twinrender_describe_result(int result) {
       return "width and height must be multiples of 8 from 8 to 4096";
     case TWINRENDER_ERROR_INVALID_CODEC:
       return "either codec must be \"inter\", \"h264\", \"tile\" or \"lz4\", or decode_frame must be set, or neither "
-             "and every callback of a twinrender_decoder";
+             "and every callback of a twinrender_decoder; a twinrender_async_decoder needs create, submit and destroy; "
+             "\"h264\" needs a library with OpenH264";
     case TWINRENDER_ERROR_PAYLOAD_TOO_LARGE:
       return "the payload exceeds TWINRENDER_PAYLOAD_SIZE_MAX";
     case TWINRENDER_ERROR_QUEUE_FULL:
@@ -247,24 +279,18 @@ twinrender_result twinrender_client_set_credentials(twinrender_client* client, c
 
 twinrender_result twinrender_client_get_frame(twinrender_client* client, int64_t display_time_ns, uint8_t* pixels,
                                               size_t size, twinrender_frame* frame) {
-  return call_client(client, pixels != nullptr, [&](Client& core, TimePoint now) {
-    const TimePoint display_time{Duration(display_time_ns)};
-    if (size < client->frame_size || display_time > now + time_offset_max) {
-      return TWINRENDER_ERROR_INVALID_ARGUMENT;
-    }
-    // The application was suspended after it had predicted display_time.
-    if (display_time < now - time_offset_max) {
-      return TWINRENDER_EMPTY;
-    }
-    while (client->should_decode_in_get_frame && core.has_video_work()) {
-      core.run_video_work(now, run_in_place);
-    }
-    const std::optional<PresentedFrame> presented = core.get_frame(now, display_time, {pixels, client->frame_size});
-    if (presented && frame != nullptr) {
-      *frame = convert_frame(*presented);
-    }
-    return presented ? TWINRENDER_OK : TWINRENDER_EMPTY;
-  });
+  if (client == nullptr || client->has_surfaces || pixels == nullptr || size < client->frame_size) {
+    return TWINRENDER_ERROR_INVALID_ARGUMENT;
+  }
+  return present_frame(*client, display_time_ns, {pixels, client->frame_size}, nullptr, frame);
+}
+
+twinrender_result twinrender_client_get_surface(twinrender_client* client, int64_t display_time_ns,
+                                                twinrender_surface* surface, twinrender_frame* frame) {
+  if (client == nullptr || !client->has_surfaces || surface == nullptr) {
+    return TWINRENDER_ERROR_INVALID_ARGUMENT;
+  }
+  return present_frame(*client, display_time_ns, {}, surface, frame);
 }
 
 twinrender_result twinrender_client_poll_event(twinrender_client* client, twinrender_event* event) {

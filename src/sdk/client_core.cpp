@@ -1,12 +1,15 @@
 #include "sdk/client_core.h"
 
 #include "protocol/datagram.h"
+#include "sdk/settings_conversion.h"
 
 namespace twinrender {
 
-ClientCore::ClientCore(ClientSettings settings, std::unique_ptr<StreamCodec> codec, HostFunctions host)
-    : host_(std::move(host)), codec_(std::move(codec)), client_(std::move(settings), *codec_, *this, *this) {
-  client_.defer_video_work();
+ClientCore::ClientCore(ClientSettings settings, std::unique_ptr<DecoderFactory> decoders, HostFunctions host)
+    : host_(std::move(host)), decoders_(std::move(decoders)) {
+  client_.emplace(std::move(settings), *decoders_, static_cast<DatagramSender&>(*this),
+                  static_cast<RandomSource&>(*this));
+  client_->defer_video_work();
 }
 
 void ClientCore::receive_datagram(ByteView datagram) {
@@ -38,10 +41,21 @@ void ClientCore::close_session() noexcept {
   }
 }
 
+void ClientCore::destroy_decoders(const UnlockedRunner& run_unlocked) noexcept {
+  failure_ = std::make_exception_ptr(ArgumentError{TWINRENDER_ERROR_SESSION_CLOSED});
+  client_.reset();
+  while (decoders_->has_deferred_call()) {
+    try {
+      decoders_->run_deferred_call(run_unlocked);
+    } catch (...) {  // NOLINT(bugprone-empty-catch): a callback has thrown, and the other decoders must still end.
+    }
+  }
+}
+
 void ClientCore::send_segments(const Address& destination, ByteView data, std::size_t segment_size) {
   while (!data.empty()) {
     const ByteView datagram = data.first(std::min(data.size(), segment_size));
-    host_.send_datagram(destination, client_.get_flow_id(), datagram);
+    host_.send_datagram(destination, client_->get_flow_id(), datagram);
     data = data.subspan(datagram.size());
   }
 }

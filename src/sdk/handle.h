@@ -11,8 +11,9 @@
 /// A host of one ClientCore. Its destructor closes the session.
 // NOLINTNEXTLINE(readability-identifier-naming): the C header names it.
 struct twinrender_client {
-  explicit twinrender_client(const twinrender_settings& settings)
+  twinrender_client(const twinrender_settings& settings, const twinrender::DecoderFactory& decoders)
       : frame_size(twinrender_get_frame_size(settings.frame_format)),
+        has_surfaces(decoders.get_properties().has_surfaces),
         should_decode_in_get_frame(settings.decode_frame != nullptr) {}
   twinrender_client(const twinrender_client&) = delete;
   twinrender_client& operator=(const twinrender_client&) = delete;
@@ -22,6 +23,7 @@ struct twinrender_client {
   virtual twinrender_result access_core(absl::FunctionRef<twinrender_result(twinrender::ClientCore&)> operation) = 0;
 
   const std::size_t frame_size;
+  const bool has_surfaces;
   /// Only twinrender_client_get_frame() may call twinrender_settings::decode_frame, so it does the video work.
   const bool should_decode_in_get_frame;
   /// Of the last handover that the application has polled. Use it only inside access_core().

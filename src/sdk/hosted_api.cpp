@@ -2,6 +2,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "protocol/datagram.h"
+#include "sdk/async_decoder.h"
 #include "sdk/handle.h"
 #include "twinrender/client_host.h"
 
@@ -32,14 +33,15 @@ HostFunctions convert_host(const twinrender_settings& settings, const twinrender
 /// A handle that the application runs.
 class HostedClient final : public twinrender_client {
  public:
-  HostedClient(const twinrender_settings& settings, ClientSettings client_settings, std::unique_ptr<StreamCodec> codec,
-               const twinrender_host& host)
-      : twinrender_client(settings),
-        core_(std::move(client_settings), std::move(codec), convert_host(settings, host)) {}
+  HostedClient(const twinrender_settings& settings, ClientSettings client_settings,
+               std::unique_ptr<DecoderFactory> decoders, const twinrender_host& host)
+      : twinrender_client(settings, *decoders),
+        core_(std::move(client_settings), std::move(decoders), convert_host(settings, host)) {}
 
   ~HostedClient() override {
     is_core_in_use_ = true;
     core_.close_session();
+    core_.destroy_decoders(run_unlocked_);
   }
 
   twinrender_result access_core(absl::FunctionRef<twinrender_result(ClientCore&)> operation) override {
@@ -51,10 +53,13 @@ class HostedClient final : public twinrender_client {
   }
 
   twinrender_result process(std::int64_t& deadline_ns) {
+    if (is_in_video_work_) {
+      return TWINRENDER_ERROR_INVALID_ARGUMENT;
+    }
     return access_core([&](ClientCore& core) {
       const TimePoint now = core.handle_timeout();
       if (has_video_work()) {
-        core.run_video_work(run_in_place);
+        core.run_video_work(run_unlocked_);
       }
       deadline_ns = (has_video_work() ? now : core.get_deadline()).time_since_epoch().count();
       return TWINRENDER_OK;
@@ -66,18 +71,27 @@ class HostedClient final : public twinrender_client {
 
   ClientCore core_;
   bool is_core_in_use_ = false;
+  bool is_in_video_work_ = false;
+  /// Lets a decoder's callback report to the handle.
+  const UnlockedRunner run_unlocked_ = [this](const std::function<void()>& work) {
+    std::swap(is_core_in_use_, is_in_video_work_);
+    const absl::Cleanup restore = [this] { std::swap(is_core_in_use_, is_in_video_work_); };
+    work();
+  };
 };
 
 }  // namespace
 
 twinrender_result twinrender_client_connect_with_host(const twinrender_settings* settings, const twinrender_host* host,
+                                                      const twinrender_async_decoder* decoder,
                                                       twinrender_client** client) {
   return connect_client(settings, client, [&](ClientSettings converted) {
     if (host == nullptr || host->send_datagram == nullptr || host->fill_random == nullptr) {
       throw ArgumentError{TWINRENDER_ERROR_INVALID_ARGUMENT};
     }
-    std::unique_ptr<StreamCodec> codec = create_decoder(*settings, converted.frame_format);
-    return std::make_unique<HostedClient>(*settings, std::move(converted), std::move(codec), *host);
+    std::unique_ptr<DecoderFactory> decoders = decoder != nullptr ? adapt_async_decoder(*settings, decoder)
+                                                                  : create_decoders(*settings, converted.frame_format);
+    return std::make_unique<HostedClient>(*settings, std::move(converted), std::move(decoders), *host);
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "client/decoding/synchronous_decoder.h"
 #include "protocol/erasure_code.h"
 #include "protocol/errors.h"
 #include "protocol/stream_messages.h"
@@ -109,11 +110,12 @@ ClientSettings convert_settings(const twinrender_settings& settings) {
           .codec_name = settings.codec != nullptr ? settings.codec : ""};
 }
 
-std::unique_ptr<StreamCodec> create_decoder(const twinrender_settings& settings, const FrameFormat& format) {
+std::unique_ptr<DecoderFactory> create_decoders(const twinrender_settings& settings, const FrameFormat& format) {
   check_argument((settings.codec == nullptr) != (settings.decode_frame == nullptr), TWINRENDER_ERROR_INVALID_CODEC);
   try {
-    return settings.codec != nullptr ? create_stream_codec(settings.codec, format)
-                                     : adapt_frame_codec(std::make_unique<CallbackDecoder>(settings));
+    return std::make_unique<SynchronousDecoderFactory>(
+        settings.codec != nullptr ? create_stream_codec(settings.codec, format)
+                                  : adapt_frame_codec(std::make_unique<CallbackDecoder>(settings)));
   } catch (const std::invalid_argument&) {
     throw ArgumentError{TWINRENDER_ERROR_INVALID_CODEC};
   }

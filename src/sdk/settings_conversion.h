@@ -4,8 +4,8 @@
 #include <functional>
 
 #include "client/api/client_settings.h"
+#include "client/decoding/decoder.h"
 #include "twinrender/client.h"
-#include "twinrender/stream_codec.h"
 
 namespace twinrender {
 
@@ -19,8 +19,8 @@ struct ArgumentError {
 
 [[nodiscard]] SessionCredentials parse_credentials(const char* text);
 [[nodiscard]] ClientSettings convert_settings(const twinrender_settings& settings);
-[[nodiscard]] std::unique_ptr<StreamCodec> create_decoder(const twinrender_settings& settings,
-                                                          const FrameFormat& format);
+[[nodiscard]] std::unique_ptr<DecoderFactory> create_decoders(const twinrender_settings& settings,
+                                                              const FrameFormat& format);
 [[nodiscard]] std::function<TimePoint()> create_clock(const twinrender_settings& settings);
 
 }  // namespace twinrender

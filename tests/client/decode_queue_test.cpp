@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "client/decoding/synchronous_decoder.h"
 #include "twinrender/codecs.h"
 
 namespace twinrender {
@@ -29,7 +30,7 @@ class DecodeQueueTest : public testing::Test {
   void receive_frame(Tick tick, const UnlockedRunner& runner = run_in_place) {
     queue.add_frame(frames.at(tick));
     while (queue.has_work()) {
-      queue.decode_next_frame(runner);
+      queue.decode_next_frame({}, runner);
     }
   }
 
@@ -41,7 +42,8 @@ class DecodeQueueTest : public testing::Test {
 
   static constexpr FrameFormat format{16, 8};
   std::unique_ptr<StreamCodec> codec = create_stream_codec("inter", format);
-  DecodeQueue queue{*codec, format.get_frame_size()};
+  SynchronousDecoderFactory decoders{*codec};
+  DecodeQueue queue{decoders, format.get_frame_size()};
   std::map<Tick, ReceivedFrame> frames;
 };
 
@@ -70,23 +72,23 @@ TEST_F(DecodeQueueTest, decodes_a_reference_that_arrives_while_the_lock_is_relea
 }
 
 TEST_F(DecodeQueueTest, acknowledges_a_frame_at_once_and_decodes_it_when_it_is_due) {
-  queue.decode_through(1);
+  queue.decode_through({}, 1);
   for (const Tick tick : {1, 2, 3}) {
     receive_frame(tick);
   }
   EXPECT_EQ(queue.get_feedback().decoded_tick, 3U);
   EXPECT_EQ(get_newest_sample(), 1);
-  queue.decode_through(3);
+  queue.decode_through({}, 3);
   EXPECT_EQ(get_newest_sample(), 3);
 }
 
 TEST_F(DecodeQueueTest, fails_the_acknowledged_frames_behind_a_malformed_one) {
   frames.at(2).payload.pop_back();
-  queue.decode_through(1);
+  queue.decode_through({}, 1);
   for (const Tick tick : {1, 2, 3}) {
     receive_frame(tick);
   }
-  queue.decode_through(3);
+  queue.decode_through({}, 3);
   EXPECT_EQ(get_newest_sample(), 1);
   EXPECT_EQ(queue.get_feedback().decoded_tick, 1U);
   EXPECT_EQ(queue.get_feedback().failed_tick, 3U);
@@ -94,12 +96,12 @@ TEST_F(DecodeQueueTest, fails_the_acknowledged_frames_behind_a_malformed_one) {
 
 TEST_F(DecodeQueueTest, a_shared_decoder_changes_streams_only_at_a_later_keyframe) {
   receive_frame(1);
-  auto borrower = std::make_shared<DecodeQueue>(*codec, format.get_frame_size());
+  auto borrower = std::make_shared<DecodeQueue>(decoders, format.get_frame_size());
   queue.lend_decoder(borrower);
   encode_frames(4, 5);
   for (const Tick tick : {1, 4, 5}) {
     borrower->add_frame(frames.at(tick));
-    borrower->decode_through(tick);
+    borrower->decode_through({}, tick);
   }
   EXPECT_EQ(borrower->get_feedback().failed_tick, 1U);
   ASSERT_EQ(borrower->get_frames().size(), 2U);
@@ -109,7 +111,7 @@ TEST_F(DecodeQueueTest, a_shared_decoder_changes_streams_only_at_a_later_keyfram
   receive_frame(2);
   EXPECT_EQ(queue.get_feedback().failed_tick, 0U);
   borrower.reset();
-  queue.decode_through(8);
+  queue.decode_through({}, 8);
   EXPECT_EQ(queue.get_feedback().failed_tick, 6U);
   EXPECT_EQ(get_newest_sample(), 1);
   encode_frames(7, 8);

@@ -1,6 +1,7 @@
 // GapMeter and ResendRequester, on one stream whose edge the test plays.
 #include <gmock/gmock.h>
 
+#include "client/decoding/synchronous_decoder.h"
 #include "client/requests/resend_requester.h"
 #include "protocol/seeded_random.h"
 #include "simulator/tiny_game.h"
@@ -68,14 +69,14 @@ class FrameRequestTest : public testing::Test, public DatagramSender {
 
   const TimePoint start_time{99'500ms};
   SeededRandom random{1};
-  std::unique_ptr<StreamCodec> codec = create_game_codec(get_tiny_game(), "");
+  SynchronousDecoderFactory decoders{create_game_codec(get_tiny_game(), "")};
   ClientContext context{{.sites = std::make_shared<SiteList>(SiteList{{"s1"}}),
                          .frame_format = get_tiny_game().get_profile().frame_format},
-                        *codec,
+                        decoders,
                         *this,
                         random};
   StreamCipher edge_cipher{context.settings.credentials.session_key, {}, DatagramType::downlink};
-  Stream stream{start_time, context.settings, *codec, *this, {}, {}, round_trip};
+  Stream stream{start_time, context.settings, decoders, *this, {}, {}, round_trip};
   RequestLog requests;
   GapMeter meter;
   ResendRequester resends{context, requests};

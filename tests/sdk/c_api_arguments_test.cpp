@@ -7,6 +7,7 @@
 #include "runtime/udp_socket.h"
 #include "sdk/client_handle.h"
 #include "support/wait_until.h"
+#include "twinrender/client_decoder.h"
 
 namespace twinrender {
 namespace {
@@ -139,6 +140,26 @@ TEST_F(CApiArgumentsTest, an_exception_from_a_callback_becomes_an_error_code) {
   EXPECT_EQ(twinrender_client_get_status(client.get(), &status), TWINRENDER_ERROR_INTERNAL);
   EXPECT_STREQ(status.failure, "no clock");
   EXPECT_STRNE(twinrender_describe_result(TWINRENDER_ERROR_INTERNAL), twinrender_describe_result(-99));
+}
+
+TEST_F(CApiArgumentsTest, an_asynchronous_decoder_needs_its_callbacks_and_a_valid_frame_count) {
+  const auto connect_with_decoder = [&](const twinrender_async_decoder& decoder) {
+    twinrender_client* handle = nullptr;
+    const twinrender_result result = twinrender_client_connect_with_async_decoder(&settings, &decoder, &handle);
+    client.reset(handle);
+    return result;
+  };
+  const auto ignore = [](void* /*user_data*/, std::uint32_t /*decoder_id*/, auto... /*arguments*/) {};
+  EXPECT_EQ(connect_with_decoder({nullptr, ignore, ignore}), TWINRENDER_ERROR_INVALID_CODEC);
+  EXPECT_EQ(connect_with_decoder({ignore, nullptr, ignore}), TWINRENDER_ERROR_INVALID_CODEC);
+  EXPECT_EQ(connect_with_decoder({ignore, ignore, nullptr}), TWINRENDER_ERROR_INVALID_CODEC);
+  EXPECT_EQ(connect_with_decoder({ignore, ignore, ignore, nullptr, 1}), TWINRENDER_ERROR_INVALID_ARGUMENT);
+  EXPECT_EQ(connect_with_decoder({ignore, ignore, ignore, nullptr, 33}), TWINRENDER_ERROR_INVALID_ARGUMENT);
+  ASSERT_EQ(connect_with_decoder({ignore, ignore, ignore, ignore, 32}), TWINRENDER_OK);
+  EXPECT_EQ(twinrender_client_get_frame(client.get(), 0, buffer.data(), buffer.size(), nullptr),
+            TWINRENDER_ERROR_INVALID_ARGUMENT);
+  EXPECT_EQ(twinrender_client_report_pixels(client.get(), 1, 1, buffer.data(), buffer.size()),
+            TWINRENDER_ERROR_INVALID_ARGUMENT);
 }
 
 }  // namespace

@@ -44,7 +44,7 @@ class HostedClientTest : public testing::Test {
     time = {};
     random = SeededRandom(1);
     twinrender_client* handle = nullptr;
-    const twinrender_result result = twinrender_client_connect_with_host(&settings, &host, &handle);
+    const twinrender_result result = twinrender_client_connect_with_host(&settings, &host, nullptr, &handle);
     client.reset(handle);
     return result;
   }

@@ -44,6 +44,8 @@ jq --exit-status '.frames_displayed > 0 and (.violations | .order == null and .g
 build/lanterns cluster up cluster --scenario scenario.toml
 mapfile -t settings < <(build/lanterns client-settings --config cluster/cluster.toml | jq --raw-output '.. | scalars')
 ./play "$(build/lanterns token issue --config cluster/cluster.toml)" "${settings[@]}"
-build/play_hosted "$(build/lanterns token issue --config cluster/cluster.toml)" "${settings[@]}"
+for example in play_hosted play_surfaces; do
+  "build/$example" "$(build/lanterns token issue --config cluster/cluster.toml)" "${settings[@]}"
+done
 settings[0]=1
 [[ "$(build/play "$(build/lanterns token issue --config cluster/cluster.toml)" "${settings[@]}")" == *'refused: incompatible' ]]

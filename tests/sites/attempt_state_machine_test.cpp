@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "client/decoding/synchronous_decoder.h"
 #include "protocol/seeded_random.h"
 #include "simulator/tiny_game.h"
 #include "support/known_issue.h"
@@ -150,11 +151,11 @@ class AttemptStateMachineTest : public testing::Test, public DatagramSender {
   std::map<std::string, FakeServer> servers;
   std::vector<std::pair<std::string, HandshakeRequest>> requests;
   SeededRandom random{1};
-  std::unique_ptr<StreamCodec> codec = create_game_codec(get_tiny_game(), "");
+  SynchronousDecoderFactory decoders{create_game_codec(get_tiny_game(), "")};
   ClientContext context{{.credentials = credentials,
                          .sites = std::make_shared<SiteList>(sites),
                          .frame_format = get_tiny_game().get_profile().frame_format},
-                        *codec,
+                        decoders,
                         *this,
                         random};
   AttemptStateMachine attempts{context};

@@ -1,7 +1,9 @@
 // What the methods of Client return.
 #pragma once
 
+#include "client/decoding/decoder.h"
 #include "imaging/similarity.h"
+#include "imaging/transition.h"
 #include "protocol/freeze_cause.h"
 #include "protocol/handover.h"
 #include "twinrender/game.h"
@@ -11,8 +13,16 @@ namespace twinrender {
 /// Whether a frame equalled the rendered one before the blend. See ClientTuning::should_verify_frames.
 enum class FrameIntegrity : std::uint8_t { unchecked, intact, corrupt };
 
+struct DisplayedSurface {
+  DecoderId decoder_id = 0;
+  Surface surface = 0;
+  LumaCorrection correction;  ///< The blend after a switch.
+};
+
 struct PresentedFrame {
   ByteView pixels;
+  /// Replaces pixels if the decoders have surfaces. The caller now owns it.
+  std::optional<DisplayedSurface> surface;
   Tick tick = 0;
   Tick state_tick = 0;
   StreamEpoch epoch = 0;

@@ -10,7 +10,7 @@ namespace twinrender {
 using UnlockedRunner = std::function<void(const std::function<void()>&)>;
 
 /// What one step of the video work has done. A stream's first decode also creates its decoder.
-enum class VideoStep : std::uint8_t { first_decode, decode, comparison };
+enum class VideoStep : std::uint8_t { first_decode, decode, other };
 
 /// The UnlockedRunner of a host that keeps its lock, or has none.
 inline void run_in_place(const std::function<void()>& work) {

@@ -219,7 +219,7 @@ bool AttemptStateMachine::should_limit_retransmissions() const {
 
 void AttemptStateMachine::advance_from(TimePoint now, Idle& state) {
   // The replacement of a failed source can borrow its decoder.
-  if (!context_.codec.can_create_decoder() && (!source_ || !has_source_failed())) {
+  if (!context_.decoders.can_create_decoder() && (!source_ || !has_source_failed())) {
     return;
   }
   if (search_ && has_source_failed() && replacement_backoff_.has_ended(now)) {
@@ -328,7 +328,7 @@ bool AttemptStateMachine::should_switch_without_refresh(TimePoint now) const {
 
 bool AttemptStateMachine::try_await_twin(TimePoint now, Duration timeout, TimePoint& deadline) {
   const bool is_preparing = attempt_->twin->get_status().is_preparing();
-  if (is_preparing || attempt_->twin->get_decode_queue()->is_creating_decoder()) {
+  if (is_preparing || attempt_->twin->get_decode_queue()->is_creating_decoder(now)) {
     deadline = std::max(deadline, now + timeout);
   }
   const std::string& site_id = attempt_->destination.site.id;
@@ -430,7 +430,7 @@ void AttemptStateMachine::handle_attach_reply(TimePoint now, const AttachReply& 
     context_.addresses.record_other_server(attempt_->destination.site.id);
   }
   attempt_->summary.destination_site_id = site.id;
-  attempt_->twin = std::make_unique<Stream>(now, context_.settings, context_.codec, context_.sender, std::move(site),
+  attempt_->twin = std::make_unique<Stream>(now, context_.settings, context_.decoders, context_.sender, std::move(site),
                                             identity, attempt_->destination.round_trip);
   attempt_->summary.admitted_after = now - attempt_->start_time;
   if (attempt_->summary.kind == AttemptKind::handover &&

@@ -109,7 +109,7 @@ Duration PlayoutController::choose_slack(TimePoint now, const PlayoutConditions&
     slack = std::max(gap + gap_margin, base_slack + path_margin + (needs_resends ? conditions.round_trip : Duration{}));
   }
   // A frame that has been requested before an input cannot include it.
-  const Duration lead_max = timing_.input_latency_max - tick_period - conditions.latch_time;
+  const Duration lead_max = timing_.input_latency_max - tick_period - conditions.latch_time - get_decode_latency();
   slack = std::min(
       {slack, slack_max,
        std::max({lead_max - conditions.round_trip, forecast.typical_length + gap_margin, base_slack + gap_margin})});
@@ -118,7 +118,7 @@ Duration PlayoutController::choose_slack(TimePoint now, const PlayoutConditions&
 }
 
 const RequestTiming& PlayoutController::plan_timing(TimePoint now, const PlayoutConditions& conditions) {
-  if (conditions.excess_round_trip + mean_decode_time_ > excess_round_trip_max) {
+  if (conditions.excess_round_trip + mean_decode_time_ + get_decode_latency() > excess_round_trip_max) {
     long_path_time_ = now;
   }
   timing_.time_since_long_path = now - long_path_time_;
@@ -143,7 +143,7 @@ const RequestTiming& PlayoutController::plan_timing(TimePoint now, const Playout
       std::max(tuning_.latency_budget,
                tuning_.handover_extra_lead > Duration{} ? tuning_.handover_extra_lead + tick_period : Duration{});
   // The round trip includes rendering and encoding. One thread decodes every stream.
-  const Duration decode_time = conditions.stream_count * mean_decode_time_;
+  const Duration decode_time = conditions.stream_count * mean_decode_time_ + get_decode_latency();
   const Duration round_trip = conditions.round_trip + decode_time;
   const Duration state_transit_time = conditions.state_transit_time + decode_time;
   const Duration jitter_margin = get_jitter_margin(conditions.link);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/api/client_settings.h"
+#include "client/playout/decode_latency_meter.h"
 #include "client/playout/gap_history.h"
 #include "client/rate/rate_controller.h"
 
@@ -72,6 +73,9 @@ class PlayoutController {
   /// decode_time includes the creation of the stream's decoder.
   void record_first_decode_time(Duration decode_time) { first_decode_time_ = decode_time; }
   [[nodiscard]] Duration get_decode_time() const { return mean_decode_time_; }
+  /// The time that an asynchronous decoder holds a frame. Unlike the decode time, it overlaps with other frames'.
+  void record_decode_latency(Duration latency) { decode_latency_.add_sample(latency); }
+  [[nodiscard]] Duration get_decode_latency() const { return decode_latency_.get_latency(); }
 
   /// Lead is added at once and given back gradually, so call it at least once per tick.
   const RequestTiming& plan_timing(TimePoint now, const PlayoutConditions& conditions);
@@ -90,6 +94,7 @@ class PlayoutController {
   TimePoint gap_time_ = distant_past;        ///< Of the latest entry of gaps_.
   Duration mean_decode_time_{};
   Duration first_decode_time_{};
+  DecodeLatencyMeter decode_latency_;
   Duration gap_slack_{};
   bool has_overlap_burst_ = false;  ///< In the current handover.
   RequestTiming timing_;

@@ -32,7 +32,7 @@ std::optional<PresentedFrame> Presenter::present_frame(TimePoint now, TimePoint 
   resumption_tick_ = std::min(resumption_tick_, due_tick);
   for (const Stream* stream : attempts_.get_streams()) {
     if (stream != nullptr && should_decode) {
-      stream->get_decode_queue()->decode_through(due_tick);
+      stream->get_decode_queue()->decode_through(now, due_tick);
     }
   }
   DecodedFramePointer frame = try_switch(now, display_time, due_tick);
@@ -40,7 +40,11 @@ std::optional<PresentedFrame> Presenter::present_frame(TimePoint now, TimePoint 
     frame = find_displayable_frame(attempts_.get_source(), due_tick);
   }
   record_refresh(now, due_tick, frame != nullptr);
+  std::optional<DisplayedSurface> surface;
   if (frame != nullptr) {
+    if (frame->surface) {
+      surface = {attempts_.get_source()->get_decode_queue()->get_decoder_id(), *std::exchange(frame->surface, {})};
+    }
     pair_with_twin(frame);
     displayed_tick_ = frame->header.tick;
     displayed_state_tick_ = frame->header.state_tick;
@@ -63,12 +67,16 @@ std::optional<PresentedFrame> Presenter::present_frame(TimePoint now, TimePoint 
   // In libstdc++ 12, std::ranges::copy from a const range copies byte by byte.
   std::copy_n(frame->pixels.data(), frame->pixels.size(), pixels.data());
   FrameIntegrity integrity = FrameIntegrity::unchecked;
-  if (header.pixel_checksum) {
+  if (header.pixel_checksum && !surface) {
     integrity =
         compute_pixel_checksum(pixels) == *header.pixel_checksum ? FrameIntegrity::intact : FrameIntegrity::corrupt;
   }
-  apply_transition(frame, pixels);
+  const LumaCorrection correction = apply_transition(frame, pixels);
+  if (surface) {
+    surface->correction = correction;
+  }
   return PresentedFrame{.pixels = pixels,
+                        .surface = surface,
                         .tick = header.tick,
                         .state_tick = header.state_tick,
                         .epoch = attempts_.get_source()->get_stream_epoch(),
@@ -97,7 +105,7 @@ Stream* Presenter::find_stream_to_decode(TimePoint now) const {
 
 bool Presenter::is_decode_urgent(TimePoint now, const Stream& stream) const {
   return has_frame_to_decode(&stream) &&
-         now + 2 * context_.playout.get_decode_time() + decode_margin >=
+         now + 2 * context_.playout.get_decode_time() + context_.playout.get_decode_latency() + decode_margin >=
              context_.timeline.get_arrival_deadline(stream.get_decode_queue()->get_next_tick());
 }
 
@@ -110,12 +118,12 @@ VideoStep Presenter::run_work(TimePoint now, const UnlockedRunner& run_unlocked)
     // A recovery must not wait for the destruction of an earlier stream's decoder.
     if (Stream* source = attempts_.get_source(); source != nullptr && !queue->has_decoder() &&
                                                  attempts_.is_replacing_source() &&
-                                                 !context_.codec.can_create_decoder()) {
+                                                 !context_.decoders.can_create_decoder()) {
       source->get_decode_queue()->lend_decoder(queue);
       source->handle_decoder_progress();
     }
     const VideoStep step = queue->has_decoder() ? VideoStep::decode : VideoStep::first_decode;
-    queue->decode_next_frame(run_unlocked);
+    queue->decode_next_frame(now, run_unlocked);
     for (Stream* stream : attempts_.get_streams()) {
       if (stream != nullptr && stream->get_decode_queue() == queue) {
         stream->handle_decoder_progress();
@@ -125,7 +133,7 @@ VideoStep Presenter::run_work(TimePoint now, const UnlockedRunner& run_unlocked)
   } else if (!blended_frames_.empty()) {
     measure_blended_frame(run_unlocked);
   }
-  return VideoStep::comparison;
+  return VideoStep::other;
 }
 
 void Presenter::measure_blended_frame(const UnlockedRunner& run_unlocked) {
@@ -152,7 +160,7 @@ void Presenter::compare_pending_pair(const UnlockedRunner& run_unlocked) {
   context_.rate.record_signature_size(pair.twin->signature.size());
   const ClientTuning& tuning = context_.settings.tuning;
   ComparisonSettings settings{context_.settings.frame_format, tuning.thresholds, find_gate()->get_motion_radius()};
-  if (!context_.codec.is_lossless()) {
+  if (context_.decoders.get_properties().needs_signatures()) {
     settings.thresholds = tuning.signature_thresholds;
   }
   const bool needs_transition = find_gate()->needs_transition();
@@ -236,7 +244,7 @@ DecodedFramePointer Presenter::try_switch(TimePoint now, TimePoint display_time,
 std::optional<Transition> Presenter::create_hard_cut(const DecodedFramePointer& source_frame,
                                                      ByteView twin_pixels) const {
   const DecodedFramePointer& displayed = attempts_.get_comparison()->source_frame;
-  if (displayed == nullptr) {
+  if (displayed == nullptr || twin_pixels.empty()) {
     return std::nullopt;
   }
   return Transition(context_.settings.frame_format, (source_frame ? source_frame : displayed)->pixels, twin_pixels,
@@ -271,17 +279,20 @@ TickCount Presenter::get_blend_step(Tick tick) const {
   return std::max(std::min<TickCount>(tick - transition_->last_tick, blend_step_max), remaining_count / frame_count);
 }
 
-void Presenter::apply_transition(const DecodedFramePointer& frame, MutableByteView pixels) {
+LumaCorrection Presenter::apply_transition(const DecodedFramePointer& frame, MutableByteView pixels) {
   if (!transition_) {
-    return;
+    return {};
   }
   const Tick tick = frame->header.tick;
   const Transition& transition = transition_->transition;
   transition_->ticks_after += get_blend_step(tick);
   transition_->last_tick = tick;
   const TickCount ticks_after = transition_->ticks_after;
-  transition.blend(ticks_after, pixels);
-  blended_frames_.push_back({transition_, frame, ticks_after});
+  const LumaCorrection correction = transition.get_luma_correction(ticks_after);
+  if (!frame->pixels.empty()) {
+    transition.blend(ticks_after, pixels);
+    blended_frames_.push_back({transition_, frame, ticks_after});
+  }
   if (observer_) {
     observer_({.tick = tick,
                .twin = frame->pixels,
@@ -292,6 +303,7 @@ void Presenter::apply_transition(const DecodedFramePointer& frame, MutableByteVi
   if (transition.is_final_tick(ticks_after)) {
     transition_.reset();
   }
+  return correction;
 }
 
 void Presenter::record_refresh(TimePoint now, Tick due_tick, bool has_new_frame) {

@@ -69,7 +69,8 @@ class Presenter {
   void pair_with_twin(const DecodedFramePointer& source_frame);
   /// Returns by how many ticks the blend advances with the frame of tick.
   [[nodiscard]] TickCount get_blend_step(Tick tick) const;
-  void apply_transition(const DecodedFramePointer& frame, MutableByteView pixels);
+  /// Blends pixels, unless frame has a surface. Returns what the application must then apply instead.
+  LumaCorrection apply_transition(const DecodedFramePointer& frame, MutableByteView pixels);
   void record_refresh(TimePoint now, Tick due_tick, bool has_new_frame);
 
   ClientContext& context_;

@@ -101,7 +101,7 @@ PlayoutConditions FrameRequester::update_conditions(TimePoint now) {
                                .is_near_handover = attempts_.is_near_handover(),
                                .is_near_boundary = context_.settings.tuning.handover_extra_lead > Duration{} &&
                                                    context_.selector.is_near_boundary(now),
-                               .is_codec_lossless = context_.codec.is_lossless(),
+                               .is_codec_lossless = context_.decoders.get_properties().is_lossless,
                                .link = context_.link.update_estimate(now)};
   frame_rate_max_ = ticks_per_second;
   for (const Stream* stream : attempts_.get_live_streams()) {
@@ -181,6 +181,7 @@ void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
   const Stream* twin = attempts_.get_twin();
   if (attempts_.get_source() != nullptr && twin != nullptr && twin->get_first_frame()) {
     update.signature_percent = budget.signature_percent;
+    update.has_surfaces = context_.decoders.get_properties().has_surfaces;
   }
   for (Stream* stream : attempts_.get_streams()) {
     if (stream == nullptr || (stream == attempts_.get_source() && is_source_unreachable(now) &&

@@ -19,14 +19,14 @@ namespace twinrender {
 
 /// The session state that outlasts every stream.
 struct ClientContext {
-  ClientContext(ClientSettings client_settings, StreamCodec& stream_codec, DatagramSender& datagram_sender,
+  ClientContext(ClientSettings client_settings, DecoderFactory& decoder_factory, DatagramSender& datagram_sender,
                 RandomSource& random_source)
       : settings(std::move(client_settings)),
-        codec(stream_codec),
+        decoders(decoder_factory),
         sender(datagram_sender),
         random(random_source),
         timeline(settings.refresh_interval),
-        rate(settings.frame_format, codec.is_lossless()),
+        rate(settings.frame_format, decoders.get_properties().is_lossless),
         playout(settings.tuning),
         selector(settings.tuning.selection_policy, settings.sites, random.draw<std::uint64_t>()),
         incarnation_id(std::max<IncarnationId>(1, random.draw<IncarnationId>())) {}
@@ -43,7 +43,7 @@ struct ClientContext {
   void exclude_unlisted_sites(const std::string& serving_site_id);
 
   ClientSettings settings;
-  StreamCodec& codec;
+  DecoderFactory& decoders;
   DatagramSender& sender;
   RandomSource& random;
   PresentationTimeline timeline;

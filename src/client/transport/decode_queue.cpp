@@ -1,5 +1,7 @@
 #include "client/transport/decode_queue.h"
 
+#include "protocol/overloaded.h"
+
 namespace twinrender {
 namespace {
 
@@ -7,8 +9,16 @@ namespace {
 /// smaller one is decoded, copied and freed while it is in the cache.
 constexpr std::size_t large_frame_size_min = 128U << 10U;
 constexpr std::size_t spare_frame_count_max = 4;
+/// An attempt waits this long for a decoder, which may never become ready.
+constexpr Duration creation_timeout = 10s;
 
 }  // namespace
+
+DecodeQueue::DecodeQueue(DecoderFactory& factory, std::size_t frame_size)
+    : factory_(factory),
+      has_surfaces_(factory.get_properties().has_surfaces),
+      frame_count_max_(factory.get_properties().frame_count_max),
+      frame_size_(has_surfaces_ ? 0 : frame_size) {}
 
 void DecodeQueue::add_frame(ReceivedFrame frame) {
   const auto get_tick = [](const ReceivedFrame& element) { return element.header.tick; };
@@ -18,7 +28,14 @@ void DecodeQueue::add_frame(ReceivedFrame frame) {
     received_frames_.erase(received_frames_.begin() + accepted_count_);
   }
   accept_frames();
+  // While the application displays nothing, its surfaces must not stop the decoder.
+  while (has_surfaces_ && accepted_count_ > buffered_frame_count_max / 2 && !decoded_frames_.empty()) {
+    discard_oldest_picture();
+  }
   if (accepted_count_ > buffered_frame_count_max) {
+    if (is_full()) {
+      discard_decoder();
+    }
     fail_accepted_frames();
   }
 }
@@ -44,26 +61,48 @@ void DecodeQueue::lend_decoder(const std::shared_ptr<DecodeQueue>& borrower) {
 }
 
 void DecodeQueue::expire_through(Tick tick) {
+  expired_tick_ = tick;
   references_.expire_through(tick);
   accept_frames();
+  // A surface that its refresh has passed over may never be displayed, unlike the frames that wait behind it.
+  if (has_surfaces_ && is_full() && !decoded_frames_.empty() && decoded_frames_.front()->header.tick <= tick) {
+    discard_oldest_picture();
+  }
 }
 
-void DecodeQueue::decode_through(Tick due_tick) {
+void DecodeQueue::decode_through(TimePoint now, Tick due_tick) {
   due_tick_ = frame_size_ < large_frame_size_min ? due_tick : due_tick_;
   while (has_work()) {
-    decode_next_frame(run_in_place);
+    decode_next_frame(now, run_in_place);
   }
 }
 
 void DecodeQueue::discard_through(Tick tick) {
   discarded_tick_ = std::max(discarded_tick_, tick);
-  std::erase_if(decoded_frames_, [&](const DecodedFramePointer& frame) {
-    if (frame->header.tick <= tick && frame_size_ >= large_frame_size_min &&
-        spare_frames_.size() < spare_frame_count_max) {
-      spare_frames_.push_back(frame);
-    }
-    return frame->header.tick <= tick;
-  });
+  while (!decoded_frames_.empty() && decoded_frames_.front()->header.tick <= tick) {
+    discard_oldest_picture();
+  }
+}
+
+void DecodeQueue::discard_oldest_picture() {
+  DecodedFramePointer& frame = decoded_frames_.front();
+  if (const std::optional<Surface> surface = std::exchange(frame->surface, std::nullopt)) {
+    decoder_->release_surface(*surface);
+  }
+  if (frame_size_ >= large_frame_size_min && spare_frames_.size() < spare_frame_count_max) {
+    spare_frames_.push_back(std::move(frame));
+  }
+  decoded_frames_.erase(decoded_frames_.begin());
+}
+
+void DecodeQueue::discard_decoder() {
+  while (has_surfaces_ && !decoded_frames_.empty()) {
+    discard_oldest_picture();
+  }
+  pending_frames_.clear();
+  is_decoder_starting_ = false;
+  creation_time_.reset();
+  decoder_.reset();
 }
 
 std::shared_ptr<DecodedFrame> DecodeQueue::take_spare_frame() {
@@ -73,13 +112,12 @@ std::shared_ptr<DecodedFrame> DecodeQueue::take_spare_frame() {
     if (shared_frame.use_count() != 1) {
       shared_frame = std::make_shared<DecodedFrame>();
     }
-    shared_frame->pixels.resize(frame_size_);
     return shared_frame;
   }
   // References are only dropped under the lock, so the count is exact.
   const auto spare = std::ranges::find_if(spare_frames_, [](const auto& frame) { return frame.use_count() == 1; });
   if (spare == spare_frames_.end()) {
-    return nullptr;
+    return std::make_shared<DecodedFrame>();
   }
   std::shared_ptr<DecodedFrame> frame = std::const_pointer_cast<DecodedFrame>(*spare);
   spare_frames_.erase(spare);
@@ -95,47 +133,120 @@ DecodedFramePointer DecodeQueue::find_frame(Tick first_tick, Tick last_tick) con
   return nullptr;
 }
 
-bool DecodeQueue::decode_frame(ReceivedFrame& frame, std::shared_ptr<DecodedFrame>& output) {
-  prefetch_span(frame.get_image());
-  if (!decoder_) {
-    decoder_ = std::make_shared<DecoderState>(DecoderState{codec_.create_decoder()});
-  }
-  const FrameLink link = frame.header.get_link();
-  const bool has_foreign_state = decoder_->last_tick != submitted_tick_;
-  if (has_foreign_state && (link.reference_tick != 0 || link.tick <= decoder_->last_tick)) {
-    return false;
-  }
-  decoder_->last_tick = submitted_tick_ = link.tick;
-  if (!output) {
-    output = std::make_shared<DecodedFrame>(DecodedFrame{.pixels = AlignedBytes(frame_size_)});
-  }
-  output->header = frame.header;
-  output->receive_time = frame.receive_time;
-  output->signature = std::move(frame.signature);
-  return decoder_->decoder->decode(link, frame.get_image(), output->pixels);
+bool DecodeQueue::is_creating_decoder(TimePoint now) const {
+  return creation_time_ && now - *creation_time_ < creation_timeout;
 }
 
-void DecodeQueue::decode_next_frame(const UnlockedRunner& run_unlocked) {
+void DecodeQueue::decode_next_frame(TimePoint now, const UnlockedRunner& run_unlocked) {
+  if (!has_decoder()) {
+    start_decoder(now, run_unlocked);
+  }
+  if (has_decoder() && has_work()) {
+    submit_next_frame(now, run_unlocked);
+  }
+}
+
+void DecodeQueue::start_decoder(TimePoint now, const UnlockedRunner& run_unlocked) {
+  // A report may discard the decoder during one of its calls, so each call holds a reference.
+  const std::shared_ptr<Decoder> decoder = decoder_ = factory_.create_decoder();
+  is_decoder_starting_ = true;
+  creation_time_ = now;
+  bool is_ready = false;
+  run_unlocked([&] { is_ready = decoder->start(); });
+  is_decoder_starting_ = is_decoder_starting_ && !is_ready;
+}
+
+void DecodeQueue::submit_next_frame(TimePoint now, const UnlockedRunner& run_unlocked) {
+  // One capture keeps the std::function from allocating.
   struct {
     ReceivedFrame frame;
+    std::shared_ptr<Decoder> decoder;
     std::shared_ptr<DecodedFrame> output;
-    bool is_decoded = false;
-  } job{std::move(received_frames_.front()), take_spare_frame()};
+    std::size_t frame_size;
+    SubmissionResult status = SubmissionResult::failed;
+  } job{std::move(received_frames_.front()), decoder_, take_spare_frame(), frame_size_};
   received_frames_.erase(received_frames_.begin());
   --accepted_count_;
-  is_creating_decoder_ = !has_decoder();
-  run_unlocked([this, &job] { job.is_decoded = decode_frame(job.frame, job.output); });
-  is_creating_decoder_ = false;
-  if (!job.is_decoded) {
+  const FrameHeader& header = job.frame.header;
+  const bool has_foreign_state = decoder_->last_tick != submitted_tick_;
+  if (has_foreign_state && (header.reference_tick != 0 || header.tick <= decoder_->last_tick)) {
     fail_accepted_frames();
     return;
   }
-  decoded_tick_ = job.frame.header.tick;
-  if (decoded_tick_ > discarded_tick_) {
-    decoded_frames_.push_back(std::move(job.output));
+  decoder_->last_tick = submitted_tick_ = header.tick;
+  prefetch_span(job.frame.get_image());
+  job.output->header = header;
+  job.output->receive_time = job.frame.receive_time;
+  job.output->signature = std::move(job.frame.signature);
+  pending_frames_.push_back({job.output});
+  run_unlocked([&job] {
+    job.output->pixels.resize(job.frame_size);
+    job.status = job.decoder->submit_frame(job.frame.header.get_link(), job.frame.get_image(), job.output->pixels);
+  });
+  creation_time_.reset();
+  // A report has already ended the frame.
+  if (pending_frames_.empty()) {
+    return;
   }
-  if (decoded_frames_.size() > buffered_frame_count_max) {
-    decoded_frames_.erase(decoded_frames_.begin());
+  if (job.status == SubmissionResult::pending) {
+    pending_frames_.back().submission_time = now;
+    return;
+  }
+  pending_frames_.clear();
+  if (job.status == SubmissionResult::succeeded) {
+    add_picture(std::move(job.output));
+  } else {
+    fail_accepted_frames();
+  }
+}
+
+ReportResult DecodeQueue::handle_report(TimePoint now, const DecoderReport& report) {
+  const auto complete_frame = [&](Tick tick, const auto& write_output) -> ReportResult {
+    std::optional<PendingFrame> frame = take_pending_frame(tick);
+    if (!frame) {
+      return {};
+    }
+    write_output(*frame->output);
+    add_picture(std::move(frame->output));
+    return {true, now - frame->submission_time.value_or(now)};
+  };
+  return std::visit(
+      Overloaded{[&](const DecoderReady&) { return ReportResult{std::exchange(is_decoder_starting_, false)}; },
+                 [&](const DecoderFailed&) {
+                   discard_decoder();
+                   fail_accepted_frames();
+                   return ReportResult{true};
+                 },
+                 [&](const DecodedPixels& picture) {
+                   return complete_frame(picture.tick, [&](DecodedFrame& frame) {
+                     std::copy_n(picture.pixels.data(), frame.pixels.size(), frame.pixels.data());
+                   });
+                 },
+                 [&](const DecodedSurface& picture) {
+                   return complete_frame(picture.tick, [&](DecodedFrame& frame) { frame.surface = picture.surface; });
+                 }},
+      report);
+}
+
+std::optional<DecodeQueue::PendingFrame> DecodeQueue::take_pending_frame(Tick tick) {
+  auto* pending =
+      std::ranges::find(pending_frames_, tick, [](const PendingFrame& frame) { return frame.output->header.tick; });
+  if (pending == pending_frames_.end()) {
+    return std::nullopt;
+  }
+  PendingFrame frame = std::move(*pending);
+  pending_frames_.erase(pending_frames_.begin(), pending + 1);
+  return frame;
+}
+
+void DecodeQueue::add_picture(std::shared_ptr<DecodedFrame> frame) {
+  decoded_tick_ = frame->header.tick;
+  decoded_frames_.push_back(std::move(frame));
+  // A backlog could never shrink if each of its surfaces waited for a refresh.
+  const bool is_oldest_superseded =
+      has_surfaces_ && decoded_frames_.size() > 1 && decoded_tick_ <= expired_tick_ + 1 && is_waiting_for_decoder();
+  if (decoded_tick_ <= discarded_tick_ || is_oldest_superseded || decoded_frames_.size() > buffered_frame_count_max) {
+    discard_oldest_picture();
   }
 }
 

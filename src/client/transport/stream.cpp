@@ -18,14 +18,14 @@ bool has_valid_ticks(const StreamStatus& status) {
 
 }  // namespace
 
-Stream::Stream(TimePoint now, const ClientSettings& settings, StreamCodec& codec, DatagramSender& sender,
+Stream::Stream(TimePoint now, const ClientSettings& settings, DecoderFactory& decoders, DatagramSender& sender,
                SiteDescriptor site, const StreamIdentity& identity, Duration round_trip)
     : cipher_(settings.credentials.session_key, identity, DatagramType::uplink, settings.first_packet_number),
       sender_(sender),
-      frames_(std::min(
-          get_frame_prefix_size_max(get_signature_size_max(settings.frame_format)) + codec.get_encoded_size_max(),
-          frame_payload_size_max)),
-      decode_queue_(std::make_shared<DecodeQueue>(codec, settings.frame_format.get_frame_size())),
+      frames_(std::min(get_frame_prefix_size_max(get_signature_size_max(settings.frame_format)) +
+                           decoders.get_properties().encoded_size_max,
+                       frame_payload_size_max)),
+      decode_queue_(std::make_shared<DecodeQueue>(decoders, settings.frame_format.get_frame_size())),
       receive_time_(now),
       round_trip_(now, round_trip),
       stream_epoch_(identity.epoch),

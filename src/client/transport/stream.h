@@ -54,8 +54,8 @@ struct StreamRoute {
 /// The client's connection to one render instance. It changes no other component.
 class Stream {
  public:
-  Stream(TimePoint now, const ClientSettings& settings, StreamCodec& codec, DatagramSender& sender, SiteDescriptor site,
-         const StreamIdentity& identity, Duration round_trip);
+  Stream(TimePoint now, const ClientSettings& settings, DecoderFactory& decoders, DatagramSender& sender,
+         SiteDescriptor site, const StreamIdentity& identity, Duration round_trip);
 
   /// Returns nothing if datagram is malformed, forged or replayed.
   [[nodiscard]] std::optional<StreamObservations> handle_datagram(TimePoint now, MutableByteView datagram,

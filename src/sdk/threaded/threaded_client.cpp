@@ -17,12 +17,20 @@ constexpr std::size_t receive_count_max = 64;
 /// Bounds the delay after a step of the application's clock.
 constexpr Duration sleep_time_max = 100ms;
 
+UnlockedRunner create_unlocked_runner(std::unique_lock<std::mutex>& lock) {
+  return [&lock](const std::function<void()>& work) {
+    lock.unlock();
+    const absl::Cleanup relock = [&] { lock.lock(); };
+    work();
+  };
+}
+
 }  // namespace
 
 ThreadedClient::ThreadedClient(const twinrender_settings& settings, ClientSettings client_settings,
-                               std::unique_ptr<StreamCodec> codec)
-    : twinrender_client(settings),
-      core_(std::move(client_settings), std::move(codec), create_host_functions(settings)) {
+                               std::unique_ptr<DecoderFactory> decoders)
+    : twinrender_client(settings, *decoders),
+      core_(std::move(client_settings), std::move(decoders), create_host_functions(settings)) {
   if (!should_decode_in_get_frame) {
     video_thread_ = std::jthread([this](const std::stop_token& stop_token) { run_video_thread(stop_token); });
   }
@@ -33,6 +41,9 @@ ThreadedClient::~ThreadedClient() {
   network_thread_.request_stop();
   socket_->interrupt_wait();
   network_thread_.join();
+  video_thread_ = {};
+  std::unique_lock lock(mutex_);
+  core_.destroy_decoders(create_unlocked_runner(lock));
 }
 
 HostFunctions ThreadedClient::create_host_functions(const twinrender_settings& settings) {
@@ -77,11 +88,7 @@ void ThreadedClient::run_network_thread(const std::stop_token& stop_token) noexc
 
 void ThreadedClient::run_video_thread(const std::stop_token& stop_token) noexcept {
   std::unique_lock lock(mutex_);
-  const UnlockedRunner run_unlocked = [&](const std::function<void()>& work) {
-    lock.unlock();
-    const absl::Cleanup relock = [&] { lock.lock(); };
-    work();
-  };
+  const UnlockedRunner run_unlocked = create_unlocked_runner(lock);
   try {
     while (video_work_condition_.wait(lock, stop_token, [&] { return core_.has_video_work(); }) &&
            !stop_token.stop_requested()) {

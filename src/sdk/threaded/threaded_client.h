@@ -15,7 +15,7 @@ class ThreadedClient final : public twinrender_client {
  public:
   /// Throws std::system_error if the system refuses a descriptor or a thread.
   ThreadedClient(const twinrender_settings& settings, ClientSettings client_settings,
-                 std::unique_ptr<StreamCodec> codec);
+                 std::unique_ptr<DecoderFactory> decoders);
   ~ThreadedClient() override;
 
   /// Thread-safe.

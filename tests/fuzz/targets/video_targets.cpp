@@ -1,3 +1,4 @@
+#include "client/decoding/synchronous_decoder.h"
 #include "client/gate/frame_comparison.h"
 #include "fuzz/fuzz_target.h"
 #include "video/frame_signature.h"
@@ -46,9 +47,9 @@ std::vector<Bytes> create_records(std::string_view codec_name) {
 
 /// input is a sequence of shards. They are assembled, decoded and compared as a client does.
 bool receive_shards(ByteView input) {
-  const std::unique_ptr<StreamCodec> codec = create_stream_codec("inter", format);
+  SynchronousDecoderFactory decoders(create_stream_codec("inter", format));
   FrameBuffer buffer(2 * block_data_shard_count_max * shard_size_max);
-  DecodeQueue queue(*codec, format.get_frame_size());
+  DecodeQueue queue(decoders, format.get_frame_size());
   WireReader reader(input);
   Tick tick = 0;
   while (!reader.get_remainder().empty()) {
@@ -61,7 +62,7 @@ bool receive_shards(ByteView input) {
       queue.discard_through(subtract_saturated(tick, 3));
     }
     while (queue.has_work()) {
-      queue.decode_next_frame(run_in_place);
+      queue.decode_next_frame({}, run_in_place);
     }
     buffer.discard_through(queue.get_feedback().decoded_tick);
   }
