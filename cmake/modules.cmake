@@ -31,10 +31,15 @@ function(twinrender_add_subdirectories)
 endfunction()
 
 # Builds the shared library twinrender::<name> from the remaining arguments. It exports only what <name>.map lists.
+# For WebAssembly, it is static.
 function(twinrender_add_shared_library name)
   set(target twinrender_${name}_shared)
   set(symbol_map ${CMAKE_CURRENT_SOURCE_DIR}/${name}.map)
-  add_library(${target} SHARED ${ARGN})
+  if(EMSCRIPTEN)
+    add_library(${target} STATIC ${ARGN})
+  else()
+    add_library(${target} SHARED ${ARGN})
+  endif()
   add_library(twinrender::${name} ALIAS ${target})
   target_include_directories(${target} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
   target_link_options(${target} PRIVATE LINKER:--version-script=${symbol_map},--as-needed,-z,noexecstack)
