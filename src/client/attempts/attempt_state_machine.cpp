@@ -559,16 +559,16 @@ bool AttemptStateMachine::is_display_paused(TimePoint now) const {
 
 Duration AttemptStateMachine::get_state_transit_time() const {
   const auto get_transit_time = [](const Stream& stream) {
-    return twinrender::get_state_transit_time(stream.get_status().feed_delay, stream.get_round_trip());
+    return twinrender::get_state_transit_time(stream.get_status(), stream.get_round_trip());
   };
   Duration transit_time =
       source_ && (get_twin() == nullptr || !has_source_failed()) ? get_transit_time(*source_) : Duration{};
   if (const Stream* twin = get_twin()) {
     const Candidate& destination = attempt_->destination;
-    transit_time = std::max(
-        transit_time, twin->get_status().state_tick != 0
-                          ? get_transit_time(*twin)
-                          : twinrender::get_state_transit_time(destination.status->feed_delay, destination.round_trip));
+    transit_time =
+        std::max(transit_time, twin->get_status().state_tick != 0
+                                   ? get_transit_time(*twin)
+                                   : twinrender::get_state_transit_time(*destination.status, destination.round_trip));
   }
   return transit_time;
 }

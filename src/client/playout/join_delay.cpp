@@ -9,7 +9,7 @@ constexpr double reach_m = 1000;
 }  // namespace
 
 Duration get_required_delay(const LinkEstimate& link, const Candidate& destination) {
-  return get_required_delay(link, get_state_transit_time(destination.status->feed_delay, destination.round_trip));
+  return get_required_delay(link, get_state_transit_time(*destination.status, destination.round_trip));
 }
 
 Duration get_reach_margin(const LinkEstimate& link, const Candidate& destination,

@@ -109,9 +109,10 @@ class PlayoutController {
   return 6ms + from_seconds(6e-6 * distance_m);
 }
 
-/// Returns the time from the seal of a tick until its frame can reach the client.
-[[nodiscard]] inline Duration get_state_transit_time(Duration feed_delay, Duration round_trip) {
-  return std::clamp<Duration>(feed_delay, {}, 1s) + round_trip / 2;
+/// Returns the time from the seal of a tick until its frame can reach the client. status is a SiteStatus or a
+/// StreamStatus.
+[[nodiscard]] inline Duration get_state_transit_time(const auto& status, Duration round_trip) {
+  return std::clamp<Duration>(status.feed_delay, {}, 1s) + status.render_latency_ms * 1ms + round_trip / 2;
 }
 
 }  // namespace twinrender

@@ -106,7 +106,7 @@ PlayoutConditions FrameRequester::update_conditions(TimePoint now) {
   frame_rate_max_ = ticks_per_second;
   for (const Stream* stream : attempts_.get_live_streams()) {
     if (stream != nullptr) {
-      conditions.round_trip = std::max(conditions.round_trip, stream->get_round_trip());
+      conditions.round_trip = std::max(conditions.round_trip, stream->get_response_time());
       conditions.is_edge_busy = conditions.is_edge_busy || stream->get_status().is_edge_late;
       conditions.are_paths_long = conditions.are_paths_long || stream->get_status().are_paths_long;
       frame_rate_max_ = std::min(frame_rate_max_, stream->get_status().frame_rate_max);
@@ -192,7 +192,7 @@ void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
     update.role = get_role(*stream);
     update.parity_count = update.role == StreamRole::twin ? protection_.twin_parity_count : protection_.parity_count;
     update.render_budget =
-        context_.timeline.get_arrival_deadline(tick) - now - stream->get_round_trip() - timing.downlink_margin;
+        context_.timeline.get_arrival_deadline(tick) - now - stream->get_response_time() - timing.downlink_margin;
     update.site_update_checksum = stream->get_site_update_checksum();
     update.loss_percent = static_cast<std::uint8_t>(100 * std::min(stream->get_loss_share(), 1.0F));
     update.feedback = {stream->get_feedback()};
@@ -267,8 +267,8 @@ void FrameRequester::send_input(TimePoint now, InputSequence sequence) {
   if (source == nullptr) {
     return;
   }
-  context_.input_deadlines.record_input(
-      now, sequence, get_state_transit_time(source->get_status().feed_delay, source->get_round_trip()));
+  context_.input_deadlines.record_input(now, sequence,
+                                        get_state_transit_time(source->get_status(), source->get_round_trip()));
   // Further inputs of the same tick, and all for a silent source, wait for an update, which bounds the packet rate.
   if (!is_source_silent(now) && std::exchange(input_tick_, context_.requested_tick) != context_.requested_tick) {
     UplinkMessage message;

@@ -15,8 +15,8 @@ constexpr double blackout_loss_share_max = 0.02;
 TimePoint get_earliest_arrival(const PresentationTimeline& timeline, const Stream& stream, const SentRequest& sent) {
   const Tick state_tick = sent.request.tick - sent.request.state_lag;
   const TimePoint seal_time = timeline.get_arrival_deadline(state_tick) - timeline.get_delay();
-  return std::max(sent.send_time + stream.get_round_trip(),
-                  seal_time + get_state_transit_time(stream.get_status().feed_delay, stream.get_round_trip()));
+  return std::max(sent.send_time + stream.get_response_time(),
+                  seal_time + get_state_transit_time(stream.get_status(), stream.get_round_trip()));
 }
 
 std::optional<Gap> GapMeter::measure_gap(TimePoint now, const ClientContext& context, const Stream& source,
@@ -65,14 +65,14 @@ std::optional<FrameArrival> GapMeter::find_arrival(TimePoint now, const ClientCo
     arrival = source.find_arrival(next_tick);
     next = arrival && arrival->time <= next.time ? *arrival : next;
   }
-  return FrameArrival{tick, tick, next.time + source.get_round_trip(), next.edge_delay, true};
+  return FrameArrival{tick, tick, next.time + source.get_response_time(), next.edge_delay, true};
 }
 
 Duration GapMeter::measure_delay(const ClientContext& context, const Stream& source, const SentRequest& sent,
                                  const FrameArrival& arrival) {
   const FrameRequest& request = sent.request;
   // The estimate follows a delay that builds up gradually, but too late for the frames that were requested before.
-  const Duration round_trip_rise = std::max(source.get_round_trip() - sent.round_trip, Duration{});
+  const Duration round_trip_rise = std::max(source.get_response_time() - sent.round_trip, Duration{});
   const Duration delay = arrival.time - get_earliest_arrival(context.timeline, source, sent) + round_trip_rise;
   // The edge has spent the slack on waiting for its feed, and then predicted the state.
   const bool has_waited = arrival.state_tick + request.state_lag < request.tick &&

@@ -114,6 +114,8 @@ class Stream {
   [[nodiscard]] std::uint32_t get_site_update_checksum() const { return site_update_checksum_; }
   /// Returns the path's least round trip.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_.get_round_trip(); }
+  /// Returns the least time from a request until its frame arrives.
+  [[nodiscard]] Duration get_response_time() const { return get_round_trip() + status_.render_latency_ms * 1ms; }
   [[nodiscard]] Duration get_round_trip_lower_bound() const { return round_trip_.get_lower_bound(); }
 
  private:
