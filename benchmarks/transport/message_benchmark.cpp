@@ -49,15 +49,17 @@ void register_message(const std::string& name, const auto& message) {
 }
 
 [[maybe_unused]] const bool is_registered = [] {
-  register_message("stream_update", UplinkMessage(StreamUpdate{.send_time = 9h,
-                                                               .role = StreamRole::displayed,
-                                                               .clock_epoch = 0x5A,
-                                                               .request = {tick, 1, pose},
-                                                               .render_budget = 9ms,
-                                                               .downlink_margin_ms = 4,
-                                                               .seal_budget_ms = 30,
-                                                               .site_update_checksum = 0x9E37'79B9,
-                                                               .inputs = {900}}));
+  // GCC 12 falsely reports an uninitialized read in the move of a temporary.
+  static const StreamUpdate update{.send_time = 9h,
+                                   .role = StreamRole::displayed,
+                                   .clock_epoch = 0x5A,
+                                   .request = {tick, 1, pose},
+                                   .render_budget = 9ms,
+                                   .downlink_margin_ms = 4,
+                                   .seal_budget_ms = 30,
+                                   .site_update_checksum = 0x9E37'79B9,
+                                   .inputs = {900}};
+  register_message("stream_update", UplinkMessage(update));
   register_message("frame_prefix", FramePrefix{});
   register_message("frame_shard", DownlinkMessage(FrameShard{tick, 700, 0, 1, payload, 40'000}));
   register_message("input_command", Command(InputCommand{70'000, 901, 900, Bytes(8), 70'000}));
