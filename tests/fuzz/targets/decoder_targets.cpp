@@ -3,8 +3,10 @@
 #include "fuzz/fuzz_target.h"
 #include "loadgen/datagram_relay.h"
 #include "logic/consensus/peer_messages.h"
+#include "logic/peer_envelope.h"
 #include "protocol/handshake_messages.h"
 #include "runtime/tls/framing.h"
+#include "runtime/tls/hello.h"
 #include "runtime/tls/tls_session.h"
 #include "support/logic_script.h"
 #include "twinrender/codecs.h"
@@ -16,9 +18,20 @@ namespace {
 constexpr std::array<std::string_view, 2> codec_names{"tile", "lz4"};
 constexpr std::array<FrameFormat, 3> frame_formats{{{8, 8}, {40, 24, true}, {128, 72}}};
 
+/// The first encoding drops the input's unknown fields, and further round trips must change nothing.
+template <typename Message>
+void check_round_trip(ByteView input) {
+  if (const std::optional<Message> message = decode_message<Message>(input)) {
+    const Bytes encoded = encode_message(*message);
+    const std::optional<Message> copy = decode_message<Message>(encoded);
+    check_invariant(copy && encode_message(*copy) == encoded, "a message of size={} changes in a round trip",
+                    input.size());
+  }
+}
+
 template <typename... Messages>
 void decode_messages(ByteView input) {
-  ((std::ignore = decode_message<Messages>(input)), ...);
+  (check_round_trip<Messages>(input), ...);
 }
 
 bool decode_image(ByteView input, FrameCodec& codec, const FrameFormat& format) {
@@ -41,7 +54,8 @@ bool run_decoders_input(ByteView input) {
       is_image = decode_image(input, *create_frame_codec(name, format), format) || is_image;
     }
   }
-  decode_messages<HandshakeRequest, HandshakeReply, UplinkMessage, DownlinkMessage, FeedRequest, FeedResponse>(input);
+  decode_messages<HandshakeRequest, HandshakeReply, UplinkMessage, DownlinkMessage, FeedRequest, FeedResponse,
+                  FrameHeader, Hello, PeerEnvelope, PeerMessage, Command, TickEntry>(input);
   std::ignore = decode_peer_message(input);
   std::ignore = open_handshake({}, input);
   SeededRandom random(1);
@@ -80,6 +94,15 @@ std::vector<Bytes> create_decoders_seeds() {
   WireWriter{seeds.emplace_back()}(std::uint32_t{1}, FrameType::message, true, std::uint32_t{0}, FrameType::heartbeat);
   const Bytes commands = encode_commands({make_tap(1, 300, 299)});
   seeds.push_back(encode_message(FeedRequest{.commands = commands}));
+  for (const WireType type : {WireType::varint, WireType::fixed64, WireType::length_delimited, WireType::fixed32}) {
+    append_field(seeds.back(), {.number = 100, .type = type});
+  }
+  seeds.push_back(encode_message(FeedResponse(FeedUpdate{.dropped_cell_keys = {1, 300},
+                                                         .sessions = {SessionSnapshot{1, {2}}},
+                                                         .site_changes = {RemoveSiteCommand{"a"}},
+                                                         .history_id = HistoryId{.earlier_restores = {{1, 2, 3}}}})));
+  seeds.push_back(encode_message(HandshakeReply{.attach = AttachReply{1, Admission{.site_id = "a"}}}));
+  seeds.push_back(encode_message(UplinkMessage(AttemptSummary{.flicker = 0.5F})));
   seeds.push_back(encode_message(PeerMessage{"logic-1:1", 2, RelayRequest{6, 1, {2, 2}, 1}}));
   const EntryBatch batch{{1, 1}, {{2, EntryKind::command, commands}}};
   seeds.push_back(encode_message(PeerMessage{"logic-2:1", 2, RelayedAppendRequest{1, {batch, 1}}}));
