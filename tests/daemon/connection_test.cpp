@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <future>
 #include <numeric>
 
 #include "config/input_file.h"
@@ -301,6 +302,22 @@ TEST_F(ConnectionTest, another_protocol_version_is_rejected) {
   server_node->protocol_versions = {connection_protocol_versions.max + 1, connection_protocol_versions.max + 2};
   start_client(get_files(edge_role), 0);
   expect_rejection(client, "protocol_version");
+}
+
+TEST_F(ConnectionTest, overlapping_protocol_versions_are_accepted) {
+  server_node->protocol_versions = {connection_protocol_versions.max, connection_protocol_versions.max + 2};
+  connect_edge();
+  EXPECT_THAT(server->reasons, testing::IsEmpty());
+}
+
+TEST_F(ConnectionTest, a_logic_nodes_event_loop_computes_no_handshake) {
+  std::promise<void> release;
+  asio::post(server_node->handshake_pool.emplace(1), [released = release.get_future()] { released.wait(); });
+  start_client(get_files(edge_role), 0);
+  run_for(300ms);
+  EXPECT_EQ(server->open_count, 0);
+  release.set_value();
+  run_until_open();
 }
 
 TEST_F(ConnectionTest, an_oversized_message_closes_the_connection_and_the_dialer_reconnects) {

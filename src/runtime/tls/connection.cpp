@@ -5,6 +5,7 @@
 #include <asio/post.hpp>
 #include <asio/write.hpp>
 #include <sstream>
+#include <thread>
 
 #include "runtime/system_random.h"
 #include "runtime/timer_grid.h"
@@ -23,6 +24,7 @@ constexpr std::size_t transfer_size_max = 256U << 10U;
 constexpr std::size_t peer_queue_size_max = 2 * logic_message_size_max;
 /// Timers expire on this grid, so that hundreds of connections share their wake-ups.
 constexpr Duration liveness_granularity = 50ms;
+constexpr unsigned handshake_thread_count_max = 4;
 constexpr int liveness_checks_per_timeout = 8;
 
 std::string describe_node(std::uint64_t node_id) {
@@ -37,7 +39,11 @@ LocalNode::LocalNode(const TlsFiles& files, std::uint64_t id, std::string name)
       process_id(SystemRandom().draw<std::uint64_t>()),
       cluster_name(std::move(name)),
       create_connection(
-          [this](auto... arguments) { return std::make_shared<Connection>(*this, std::move(arguments)...); }) {}
+          [this](auto... arguments) { return std::make_shared<Connection>(*this, std::move(arguments)...); }) {
+  if (node_id != 0) {
+    handshake_pool.emplace(std::clamp(std::thread::hardware_concurrency() / 2, 1U, handshake_thread_count_max));
+  }
+}
 
 Connection::Connection(LocalNode& node, asio::ip::tcp::socket socket, std::uint64_t expected_node_id,
                        std::shared_ptr<ConnectionHandler> handler)
@@ -87,6 +93,7 @@ void Connection::close(const std::string& reason) {
   std::error_code ignored;
   std::ignore = socket_.close(ignored);
   liveness_timer_.cancel();
+  is_handshake_cancelled_ = true;
   asio::post(get_executor(), [this, self = shared_from_this(), reason] { handler_->handle_close(*this, reason); });
 }
 
@@ -135,8 +142,41 @@ void Connection::handle_read(std::error_code read_error, std::size_t size) {
   if (is_closed()) {
     return;
   }
+  if (size > 0 && !tls_.is_established() && node_.handshake_pool) {
+    start_handshake_step(size);
+  } else {
+    finish_read(size, decrypt_read_buffer(size));
+  }
+}
+
+void Connection::start_handshake_step(std::size_t size) {
+  is_handshake_step_pending_ = true;
+  asio::post(*node_.handshake_pool, [this, self = shared_from_this(), executor = get_executor(), size]() mutable {
+    // After a burst, the queue may hold many connections that have timed out.
+    std::optional<std::string> failure = is_handshake_cancelled_ ? std::nullopt : decrypt_read_buffer(size);
+    asio::post(executor, [this, self = std::move(self), size, failure = std::move(failure)] {
+      is_handshake_step_pending_ = false;
+      if (!is_closed()) {
+        finish_read(size, failure);
+      }
+    });
+  });
+}
+
+std::optional<std::string> Connection::decrypt_read_buffer(std::size_t size) {
   try {
     tls_.decrypt(ByteView(read_buffer_).first(size), received_plaintext_);
+    return std::nullopt;
+  } catch (const ConnectionError& error) {
+    return error.what();
+  }
+}
+
+void Connection::finish_read(std::size_t size, const std::optional<std::string>& failure) {
+  try {
+    if (failure) {
+      throw ConnectionError(*failure);
+    }
     if (tls_.is_established() && !std::exchange(has_sent_hello_, true)) {
       queue_frame(FrameType::hello, encode_message(Hello{node_.protocol_versions.max, node_.protocol_versions.min,
                                                          node_.node_id, node_.cluster_name, node_.process_id}));
@@ -229,7 +269,7 @@ void Connection::queue_frame(FrameType type, Bytes payload) {
 }
 
 void Connection::flush() {
-  if (is_writing_ || !socket_.is_open()) {
+  if (is_writing_ || is_handshake_step_pending_ || !socket_.is_open()) {
     return;
   }
   write_buffer_.clear();

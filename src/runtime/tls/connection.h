@@ -4,6 +4,8 @@
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 #include <asio/steady_timer.hpp>
+#include <asio/thread_pool.hpp>
+#include <atomic>
 #include <functional>
 
 #include "protocol/protocol_versions.h"
@@ -40,8 +42,10 @@ struct LocalNode {
   /// Takes the arguments of Connection's constructor. A replacement may return a subclass.
   std::function<std::shared_ptr<Connection>(asio::ip::tcp::socket, std::uint64_t, std::shared_ptr<ConnectionHandler>)>
       create_connection;
-  /// Last, so that the connections in its pending operations are destroyed first.
+  /// These two are last, so that the connections in their pending operations are destroyed first.
   asio::io_context io_context{1};
+  /// Computes a logic node's TLS handshakes, each of which would delay its commits by milliseconds. An edge has none.
+  std::optional<asio::thread_pool> handshake_pool;
 };
 
 /// Never called from inside one of Connection's public functions.
@@ -95,6 +99,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
  private:
   void configure_socket();
   void start_read();
+  void start_handshake_step(std::size_t size);
+  /// Returns the cause if TLS fails.
+  [[nodiscard]] std::optional<std::string> decrypt_read_buffer(std::size_t size);
+  void finish_read(std::size_t size, const std::optional<std::string>& failure);
   void parse_frames();
   void start_successor();
   void handle_hello(const ConnectionFrame& frame);
@@ -107,6 +115,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   TlsSession tls_;
   std::uint64_t peer_node_id_;
   std::uint64_t peer_process_id_ = 0;
+  /// LocalNode::handshake_pool has the use of tls_ and of the two receive buffers.
+  bool is_handshake_step_pending_ = false;
+  std::atomic<bool> is_handshake_cancelled_ = false;
   bool has_sent_hello_ = false;
   bool has_opened_ = false;
   /// From transfer_to() until the current read has been handled.

@@ -34,6 +34,8 @@ struct ConnectionNodes {
     EmulatedNetwork::attach_node(*logic);
     edge_tls.emplace(get_tls_files(directory.get_path(), edge_role));
     logic->idle_timeout = 1h;
+    // An input must run on one thread to be reproducible.
+    logic->handshake_pool.reset();
   }
 
   TemporaryDirectory directory;
