@@ -1,8 +1,9 @@
-// The commands that change a running cluster: drain, migrations, member and site.
+// The commands that change a running cluster: drain, migrations, member, site and format.
 #include <thread>
 
 #include "cli/config_option.h"
 #include "cli/decimal_options.h"
+#include "cli/down_nodes.h"
 #include "cli/interrupt_notice.h"
 #include "cli/timeout_option.h"
 #include "daemon/cluster_admin.h"
@@ -94,9 +95,11 @@ void add_migrations_command(CLI::App& app) {
                                   : migrations->add_subcommand("resume", "Make every edge admit them again");
     set_config_callback(*command, [is_paused](const ClusterConfig& config) {
       install_interrupt_notice();
-      check_replies(ClusterAdmin(config).query_all_edges(
-          [&](const AdminClient& client) { client.set_migrations_paused(is_paused); }));
-      fmt::print("migrations are {} on {} edges\n", is_paused ? "paused" : "resumed", config.edges.size());
+      EdgeReplies replies = ClusterAdmin(config).query_all_edges(
+          [&](const AdminClient& client) { client.set_migrations_paused(is_paused); });
+      skip_down_nodes(replies, "Repeat the command when it returns");
+      check_replies(replies);
+      fmt::print("migrations are {} on {} edges\n", is_paused ? "paused" : "resumed", replies.size());
     });
   }
 }
@@ -166,6 +169,41 @@ void add_site_command(CLI::App& app) {
   });
 }
 
+void activate_format(const ClusterConfig& config, FormatVersion version, Duration timeout) {
+  ReplicaStatus replica;
+  const auto is_active = [&](const LogicStatus& leader) {
+    replica = leader.replica;
+    return replica.format_version >= version;
+  };
+  try {
+    const bool is_changed = ClusterAdmin(config).repeat_on_leader(
+        [&](const AdminClient& client) { client.activate_format(version); }, is_active, timeout);
+    fmt::print("format_version={} {}\n", replica.format_version,
+               is_changed ? "is active" : "was active, so nothing changed");
+  } catch (const AdminError& error) {
+    if (replica.format_awaited_member_ids.empty()) {
+      throw;
+    }
+    throw AdminError(fmt::format("{}; member {} is down or runs an earlier release", error.what(),
+                                 fmt::join(replica.format_awaited_member_ids, ", ")));
+  }
+}
+
+void add_format_command(CLI::App& app) {
+  CLI::App* activate =
+      app.add_subcommand("format", "Change the format of the log")
+          ->require_subcommand(1)
+          ->add_subcommand("activate", "Finish an upgrade, after which no logic node can be downgraded");
+  const CLI::Option* version = activate->add_option("version", "The format_version_max of the new release")
+                                   ->required()
+                                   ->transform(make_decimal_transform())
+                                   ->check(CLI::Range(1, int{std::numeric_limits<FormatVersion>::max()}));
+  set_config_callback(*activate, [version, timeout = add_timeout_option(*activate, 10)](const ClusterConfig& config) {
+    install_interrupt_notice();
+    activate_format(config, static_cast<FormatVersion>(version->as<int>()), get_timeout(timeout));
+  });
+}
+
 }  // namespace
 
 void add_operator_commands(CLI::App& app, CommandContext& /*context*/) {
@@ -173,6 +211,7 @@ void add_operator_commands(CLI::App& app, CommandContext& /*context*/) {
   add_migrations_command(app);
   add_member_command(app);
   add_site_command(app);
+  add_format_command(app);
 }
 
 }  // namespace twinrender

@@ -170,7 +170,7 @@ std::string describe_recent_restore(const LogicStatus& status) {
 
 std::string describe_missing_rules(const LogicStatus& status) {
   const std::optional<ReplicaHalt>& halt = status.replica.halt;
-  if (!halt || halt->cause == HaltCause::diverged) {
+  if (!halt || halt->cause == HaltCause::diverged || halt->cause == HaltCause::missing_format) {
     return "";
   }
   if (halt->cause == HaltCause::migration_failed) {
@@ -183,6 +183,31 @@ std::string describe_missing_rules(const LogicStatus& status) {
       "halted: at tick={} the log needs rules_version={}, which this build (newest version {}) lacks. Restart it with "
       "a build that has those rules",
       halt->tick, halt->rules_version, status.replica.rules_version_max);
+}
+
+std::string describe_missing_format(const LogicStatus& status) {
+  const std::optional<ReplicaHalt>& halt = status.replica.halt;
+  return !halt || halt->cause != HaltCause::missing_format
+             ? ""
+             : fmt::format(
+                   "halted: the log has activated format_version={}, and this build's newest is {}. Restart it with "
+                   "the release of the other members",
+                   halt->format_version, status.replica.format_version_max);
+}
+
+std::string describe_format_upgrade(const LogicStatus& status) {
+  const ReplicaStatus& replica = status.replica;
+  const std::vector<NodeId>& ids = replica.format_awaited_member_ids;
+  if (replica.halt || replica.rules_version == 0 ||
+      (replica.format_version_max <= replica.format_version && ids.empty())) {
+    return "";
+  }
+  return fmt::format("format_version={} is active, and this node's newest is {}. {}", replica.format_version,
+                     replica.format_version_max,
+                     ids.empty()
+                         ? fmt::format("Once no node may be downgraded any more, run `twinrender format activate {}`",
+                                       replica.format_version_max)
+                         : fmt::format("A newer format waits for member {}", fmt::join(ids, ", ")));
 }
 
 std::string describe_rules_rollout(const LogicStatus& status) {
@@ -222,6 +247,23 @@ std::string describe_removed_site(const EdgeStatus& status) {
              ? "`site remove` has taken this edge out of the directory, so no client finds it. Stop it, or restart it "
                "to register again"
              : "";
+}
+
+/// Debian maps a machine's own name to 127.0.1.1. An address that is written as a local one is intended.
+std::string describe_local_address(const EdgeStatus& status) {
+  if (!is_host_local(status.site.address) || status.configured_address.empty()) {
+    return "";
+  }
+  const HostAndPort configured = split_address(status.configured_address);
+  const bool is_numeric = configured.host.find(':') != std::string::npos ||
+                          configured.host.find_first_not_of("0123456789.") == std::string::npos;
+  return is_numeric || configured.host == "localhost" || configured.host.ends_with(".localhost")
+             ? ""
+             : fmt::format(
+                   "address={:?} resolves to {} on the edge's machine, which it advertises and no other machine can "
+                   "reach. "
+                   "Correct /etc/hosts or write the address as a number, and restart the edge",
+                   status.configured_address, format_address(status.site.address));
 }
 
 template <SlowCause cause>
@@ -269,6 +311,7 @@ constexpr auto logic_condition_types = std::to_array<ConditionType<LogicStatus>>
     {"diverged", true, describe_divergence},
     {"disputed", true, describe_dispute},
     {"missing_rules", true, describe_missing_rules},
+    {"missing_format", true, describe_missing_format},
     {"awaiting_voters", true, describe_awaited_voters},
     {"disk_blocked", true, describe_blocked_disk},
     {"lagging", true, describe_lag},
@@ -280,6 +323,7 @@ constexpr auto logic_condition_types = std::to_array<ConditionType<LogicStatus>>
     {"replaced_world_unsaved", false, describe_replaced_world},
     {"world_restored", false, describe_recent_restore},
     {"rules_rollout", false, describe_rules_rollout},
+    {"format_upgrade", false, describe_format_upgrade},
     {"rules_threw", false, describe_rule_failure},
     {"incompatible_edge", false, describe_incompatible_edge},
     {"certificate_expiring", false, describe_certificate_expiry<LogicStatus>},
@@ -288,6 +332,7 @@ constexpr auto logic_condition_types = std::to_array<ConditionType<LogicStatus>>
 constexpr auto edge_condition_types = std::to_array<ConditionType<EdgeStatus>>({
     {"site_lost", true, describe_lost_site},
     {"site_removed", true, describe_removed_site},
+    {"local_address", true, describe_local_address},
     {"slow_egress", false, describe_slowness<SlowCause::egress>},
     {"slow_receive_drops", false, describe_slowness<SlowCause::receive_drops>},
     {"slow_late_frames", false, describe_slowness<SlowCause::late_frames>},

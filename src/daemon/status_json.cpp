@@ -69,6 +69,27 @@ void from_json(const nlohmann::json& json, Address& address) {
   address = parse_numeric_address(json.get<std::string>());
 }
 
+void to_json(nlohmann::json& json, const GateFailure& failure) {
+  const FrameRegion& region = failure.region;
+  json = {{"limit", get_name(failure.limit)},
+          {"threshold", failure.threshold},
+          {"value", failure.value},
+          {"left", region.left},
+          {"top", region.top},
+          {"width", region.width},
+          {"height", region.height}};
+}
+
+void from_json(const nlohmann::json& json, GateFailure& failure) {
+  failure.limit = parse_enum<GateLimit>(gate_limit_names, json.at("limit"));
+  failure.threshold = parse_score(json.at("threshold"));
+  failure.value = parse_score(json.at("value"));
+  read_field(json, "left", failure.region.left);
+  read_field(json, "top", failure.region.top);
+  read_field(json, "width", failure.region.width);
+  read_field(json, "height", failure.region.height);
+}
+
 void to_json(nlohmann::json& json, const ReportedAttempt& attempt) {
   const AttemptSummary& summary = attempt.summary;
   json = {{"session_id", attempt.session_id},
@@ -87,6 +108,8 @@ void to_json(nlohmann::json& json, const ReportedAttempt& attempt) {
           {"window_ssim_min", summary.window_ssim_min},
           {"mean_luma_difference", summary.mean_luma_difference},
           {"flicker", summary.flicker},
+          {"frame_flicker", summary.frame_flicker},
+          {"gate_failure", summary.gate_failure},
           {"freeze", summary.freeze},
           {"divergent_tick", summary.divergent_tick}};
   if (attempt.unix_us != 0) {
@@ -113,6 +136,8 @@ void from_json(const nlohmann::json& json, ReportedAttempt& attempt) {
   summary.window_ssim_min = parse_score(json.at("window_ssim_min"));
   summary.mean_luma_difference = parse_score(json.at("mean_luma_difference"));
   read_field(json, "flicker", summary.flicker);
+  read_field(json, "frame_flicker", summary.frame_flicker);
+  read_field(json, "gate_failure", summary.gate_failure);
   read_field(json, "freeze", summary.freeze);
   read_field(json, "divergent_tick", summary.divergent_tick);
 }
@@ -131,7 +156,8 @@ void from_json(const nlohmann::json& json, ReportedAttempt& attempt) {
 
 NLOHMANN_JSON_SERIALIZE_ENUM(HaltCause, {{HaltCause::diverged, "diverged"},
                                          {HaltCause::missing_rules, "missing_rules"},
-                                         {HaltCause::migration_failed, "migration_failed"}})
+                                         {HaltCause::migration_failed, "migration_failed"},
+                                         {HaltCause::missing_format, "missing_format"}})
 TWINRENDER_DEFINE_JSON(GeoPosition, latitude, longitude)
 TWINRENDER_DEFINE_JSON(SiteDescriptor, id, position, address)
 TWINRENDER_DEFINE_JSON(Member, id, address, is_voter)
@@ -141,16 +167,18 @@ TWINRENDER_DEFINE_JSON(ConsensusStatus, term, leader_id, is_ready_leader, is_cau
                        cluster_id, is_halted, is_membership_settled)
 TWINRENDER_DEFINE_JSON(ConsensusDiagnostics, awaited_voter_ids, damaged_files, is_disk_blocked)
 TWINRENDER_DEFINE_JSON(Checkpoint, tick, state_hash)
-TWINRENDER_DEFINE_JSON(ReplicaHalt, cause, tick, rules_version, committed_hash, own_hash)
+TWINRENDER_DEFINE_JSON(ReplicaHalt, cause, tick, rules_version, committed_hash, own_hash, format_version)
 TWINRENDER_DEFINE_JSON(RuleFailures, count, last_tick, last_description)
 TWINRENDER_DEFINE_JSON(ReplicaStatus, rules_version, rules_version_max, has_migration_failed, rules_awaited_member_ids,
-                       verified_checkpoint, halt, is_disputed, restore_count, last_restore_id, last_restore_tick,
-                       replaced_world_tick, lag_tick_count, rule_failures)
+                       format_version, format_version_max, format_awaited_member_ids, verified_checkpoint, halt,
+                       is_disputed, restore_count, last_restore_id, last_restore_tick, replaced_world_tick,
+                       lag_tick_count, rule_failures)
 TWINRENDER_DEFINE_JSON(LogicStatistics, applied_tick, session_count, instance_count, entity_count,
                        subscribed_edge_count, applied_input_count, dropped_command_count, malformed_message_count,
                        feed_byte_count, feed_snapshot_count, peer_byte_count, entry_size_limit, deferred_share)
 TWINRENDER_DEFINE_JSON(LogicStatus, id, cluster_name, role, is_ready, cpu_seconds, certificate_expiry_unix_s,
-                       conditions, consensus, diagnostics, replica, statistics, commit_latency, members, sites)
+                       conditions, consensus, diagnostics, replica, statistics, commit_latency, members, sites,
+                       leased_site_ids)
 TWINRENDER_DEFINE_JSON(FeedStatistics, received_byte_count, snapshot_count, failover_count, malformed_message_count)
 TWINRENDER_DEFINE_JSON(EdgeStatistics, state_tick, feed_lag, is_ready, is_draining, are_migrations_paused,
                        instance_count, twin_count, incoming_overlap_count, outgoing_overlap_count,
@@ -163,7 +191,8 @@ TWINRENDER_DEFINE_JSON(RetiredTokenKey, id, token_expiry_max_unix_s)
 TWINRENDER_DEFINE_JSON(EdgeStatus, site, cluster_name, cluster_id, cpu_seconds, certificate_expiry_unix_s, utilization,
                        conditions, statistics, dropped_datagram_count, connected_feed_node_ids, token_key_ids,
                        retired_token_keys, token_key_fingerprints, last_expiring_tokens, recent_attempts,
-                       handover_freeze_counts, missed_refresh_counts, recovery_counts)
+                       handover_freeze_counts, missed_refresh_counts, recovery_counts, configured_address,
+                       stream_format)
 
 std::string format_json(const nlohmann::json& json) {
   return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);

@@ -24,7 +24,7 @@ bool has_ambiguous_number(std::string_view host) {
   while (!host.empty()) {
     const std::string_view digits = host.substr(0, host.find('.'));
     std::uint64_t number = 0;
-    std::from_chars(digits.begin(), digits.end(), number);
+    std::from_chars(digits.data(), digits.data() + digits.size(), number);
     if (digits.starts_with('0') && number > 7) {
       return true;
     }
@@ -51,8 +51,8 @@ HostAndPort split_address(std::string_view text) {
   }
   const std::string_view port_text = text.substr(separator + 1);
   std::uint16_t port = 0;
-  const auto [end, error] = std::from_chars(port_text.begin(), port_text.end(), port);
-  if (error != std::errc{} || end != port_text.end()) {
+  const auto [end, error] = std::from_chars(port_text.data(), port_text.data() + port_text.size(), port);
+  if (error != std::errc{} || end != port_text.data() + port_text.size()) {
     throw InputError(fmt::format("the port of address \"{}\" must be an integer from 0 to 65535", text));
   }
   return {std::string(host), port};
@@ -111,6 +111,14 @@ std::string format_host(const Address& address) {
 
 bool is_ipv4(const Address& address) {
   return std::equal(address.ip.begin(), address.ip.begin() + ipv4_offset, ipv4_wildcard.ip.begin());
+}
+
+bool is_host_local(const Address& address) {
+  const SocketAddress native = to_socket_address(address);
+  if (is_ipv4(address)) {
+    return address.ip[ipv4_offset] == IN_LOOPBACKNET || native.ipv4.sin_addr.s_addr == INADDR_ANY;
+  }
+  return IN6_IS_ADDR_LOOPBACK(&native.ipv6.sin6_addr) || IN6_IS_ADDR_UNSPECIFIED(&native.ipv6.sin6_addr);
 }
 
 Address get_wildcard_address(const Address& peer) {

@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "client/decoding/synchronous_decoder.h"
 #include "protocol/erasure_code.h"
 #include "protocol/errors.h"
 #include "protocol/stream_messages.h"
@@ -88,8 +89,8 @@ SessionCredentials parse_credentials(const char* text) {
   Bytes bytes = encode_message(SessionCredentials{});
   check_argument(digits.size() == 2 * bytes.size(), TWINRENDER_ERROR_INVALID_CREDENTIALS);
   for (std::size_t index = 0; index < bytes.size(); ++index) {
-    const std::string_view pair = digits.substr(2 * index, 2);
-    check_argument(std::from_chars(pair.begin(), pair.end(), bytes[index], 16).ptr == pair.end(),
+    const char* pair = &digits[2 * index];
+    check_argument(std::from_chars(pair, pair + 2, bytes[index], 16).ptr == pair + 2,
                    TWINRENDER_ERROR_INVALID_CREDENTIALS);
   }
   return decode_message<SessionCredentials>(bytes).value();
@@ -109,17 +110,18 @@ ClientSettings convert_settings(const twinrender_settings& settings) {
           .codec_name = settings.codec != nullptr ? settings.codec : ""};
 }
 
-std::unique_ptr<StreamCodec> create_decoder(const twinrender_settings& settings, const FrameFormat& format) {
+std::unique_ptr<DecoderFactory> create_decoders(const twinrender_settings& settings, const FrameFormat& format) {
   check_argument((settings.codec == nullptr) != (settings.decode_frame == nullptr), TWINRENDER_ERROR_INVALID_CODEC);
   try {
-    return settings.codec != nullptr ? create_stream_codec(settings.codec, format)
-                                     : adapt_frame_codec(std::make_unique<CallbackDecoder>(settings));
+    return std::make_unique<SynchronousDecoderFactory>(
+        settings.codec != nullptr ? create_stream_codec(settings.codec, format)
+                                  : adapt_frame_codec(std::make_unique<CallbackDecoder>(settings)));
   } catch (const std::invalid_argument&) {
     throw ArgumentError{TWINRENDER_ERROR_INVALID_CODEC};
   }
 }
 
-ThreadedClient::Clock create_clock(const twinrender_settings& settings) {
+std::function<TimePoint()> create_clock(const twinrender_settings& settings) {
   if (settings.get_time_ns == nullptr) {
     return &std::chrono::steady_clock::now;
   }

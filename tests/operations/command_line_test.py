@@ -29,7 +29,7 @@ class CommandLineTest(ProcessFixture):
         self.assertEqual(session_id, 123)
         self.assertGreaterEqual(expiry_unix_s, start_unix_s + 699_999)
         for command in ("keys retire", "keys activate", "member add", "logic --id"):
-            self.assertIn("id=10\n", self.run_command(*command.split(), "010", expected_statuses=(2,)))
+            self.assertRegex(self.run_command(*command.split(), "010", expected_statuses=(2,)), r"id=10\b")
         self.run_program("scenario", "generate", "rush-hour", "--players", "09", "--seed", "010",
                          "--output", self.directory / "generated")
         self.assertIn("seed = 10\n", (self.directory / "generated/scenario.toml").read_text())
@@ -105,16 +105,6 @@ class CommandLineTest(ProcessFixture):
             self.config_path.write_text(text + line)
             for command in ("config validate", "client-settings"):
                 self.assertIn("a client has one", self.run_command(*command.split(), expected_statuses=(2,)))
-
-    def test_known_issue_status_reports_an_edge_with_another_codec(self) -> None:
-        self.start_cluster([1])
-        self.kill_processes("b")
-        self.config_path.write_text(self.config_path.read_text() + 'codec = "lz4"')
-        self.start_node("b")
-        self.wait_until_ready(1, "a", "b")
-        output = self.run_command("status", expected_statuses=(0, 1))
-        with expect_known_failure():
-            self.assertIn("codec", output)
 
     def test_known_issue_dashboard_counts_the_last_recoveries_of_a_failed_edge(self) -> None:
         self.start_cluster([1])

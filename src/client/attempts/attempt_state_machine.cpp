@@ -219,7 +219,7 @@ bool AttemptStateMachine::should_limit_retransmissions() const {
 
 void AttemptStateMachine::advance_from(TimePoint now, Idle& state) {
   // The replacement of a failed source can borrow its decoder.
-  if (!context_.codec.can_create_decoder() && (!source_ || !has_source_failed())) {
+  if (!context_.decoders.can_create_decoder() && (!source_ || !has_source_failed())) {
     return;
   }
   if (search_ && has_source_failed() && replacement_backoff_.has_ended(now)) {
@@ -328,7 +328,7 @@ bool AttemptStateMachine::should_switch_without_refresh(TimePoint now) const {
 
 bool AttemptStateMachine::try_await_twin(TimePoint now, Duration timeout, TimePoint& deadline) {
   const bool is_preparing = attempt_->twin->get_status().is_preparing();
-  if (is_preparing || attempt_->twin->get_decode_queue()->is_creating_decoder()) {
+  if (is_preparing || attempt_->twin->get_decode_queue()->is_creating_decoder(now)) {
     deadline = std::max(deadline, now + timeout);
   }
   const std::string& site_id = attempt_->destination.site.id;
@@ -430,7 +430,7 @@ void AttemptStateMachine::handle_attach_reply(TimePoint now, const AttachReply& 
     context_.addresses.record_other_server(attempt_->destination.site.id);
   }
   attempt_->summary.destination_site_id = site.id;
-  attempt_->twin = std::make_unique<Stream>(now, context_.settings, context_.codec, context_.sender, std::move(site),
+  attempt_->twin = std::make_unique<Stream>(now, context_.settings, context_.decoders, context_.sender, std::move(site),
                                             identity, attempt_->destination.round_trip);
   attempt_->summary.admitted_after = now - attempt_->start_time;
   if (attempt_->summary.kind == AttemptKind::handover &&
@@ -559,16 +559,16 @@ bool AttemptStateMachine::is_display_paused(TimePoint now) const {
 
 Duration AttemptStateMachine::get_state_transit_time() const {
   const auto get_transit_time = [](const Stream& stream) {
-    return twinrender::get_state_transit_time(stream.get_status().feed_delay, stream.get_round_trip());
+    return twinrender::get_state_transit_time(stream.get_status(), stream.get_round_trip());
   };
   Duration transit_time =
       source_ && (get_twin() == nullptr || !has_source_failed()) ? get_transit_time(*source_) : Duration{};
   if (const Stream* twin = get_twin()) {
     const Candidate& destination = attempt_->destination;
-    transit_time = std::max(
-        transit_time, twin->get_status().state_tick != 0
-                          ? get_transit_time(*twin)
-                          : twinrender::get_state_transit_time(destination.status->feed_delay, destination.round_trip));
+    transit_time =
+        std::max(transit_time, twin->get_status().state_tick != 0
+                                   ? get_transit_time(*twin)
+                                   : twinrender::get_state_transit_time(*destination.status, destination.round_trip));
   }
   return transit_time;
 }
@@ -580,6 +580,9 @@ AttemptSummary AttemptStateMachine::summarize_attempt(TimePoint end_time, Attemp
 void AttemptStateMachine::fail_attempt(TimePoint now, AttemptReason reason, std::optional<Duration> refusal_delay) {
   AttemptSummary summary = summarize_attempt(now, attempt_->get_failure_outcome());
   summary.reason = reason;
+  if (reason == AttemptReason::similarity_below_threshold) {
+    summary.gate_failure = attempt_->comparison.gate.get_last_failure();
+  }
   const std::unique_ptr<Attempt> attempt = std::move(attempt_);
   state_ = Idle{now + selection_interval};
   apply_pending_credentials();

@@ -18,14 +18,14 @@ bool has_valid_ticks(const StreamStatus& status) {
 
 }  // namespace
 
-Stream::Stream(TimePoint now, const ClientSettings& settings, StreamCodec& codec, DatagramSender& sender,
+Stream::Stream(TimePoint now, const ClientSettings& settings, DecoderFactory& decoders, DatagramSender& sender,
                SiteDescriptor site, const StreamIdentity& identity, Duration round_trip)
     : cipher_(settings.credentials.session_key, identity, DatagramType::uplink, settings.first_packet_number),
       sender_(sender),
-      frames_(
-          std::min(get_frame_prefix_size_max(get_signature_size(settings.frame_format)) + codec.get_encoded_size_max(),
-                   frame_payload_size_max)),
-      decode_queue_(std::make_shared<DecodeQueue>(codec, settings.frame_format.get_frame_size())),
+      frames_(std::min(get_frame_prefix_size_max(get_signature_size_max(settings.frame_format)) +
+                           decoders.get_properties().encoded_size_max,
+                       frame_payload_size_max)),
+      decode_queue_(std::make_shared<DecodeQueue>(decoders, settings.frame_format.get_frame_size())),
       receive_time_(now),
       round_trip_(now, round_trip),
       stream_epoch_(identity.epoch),
@@ -38,6 +38,10 @@ std::optional<StreamObservations> Stream::handle_datagram(TimePoint now, Mutable
   const std::optional<OpenedDatagram> opened = cipher_.open(datagram);
   auto message = opened ? decode_message<DownlinkMessage>(opened->plaintext) : std::nullopt;
   if (!message) {
+    // A message of a later release is no loss.
+    if (opened && has_unknown_type<DownlinkMessage>(opened->plaintext)) {
+      losses_.record_packet(opened->packet_number);
+    }
     return result;
   }
   StreamObservations& observations = result.emplace();
