@@ -55,6 +55,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 ## Log and consensus
 
 - [Replicated log](replicated-log.md)
+- [Quorums that share two voters](quorums.md), and [their model](quorum-model.md)
 - [Rejoin gate](rejoin-gate.md)
 - [Cluster identity](cluster-identity.md)
 - [The intact-disk record](intact-disk-record.md)

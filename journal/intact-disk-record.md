@@ -1,5 +1,7 @@
 # The intact-disk record
 
+[Larger quorums](quorums.md) have replaced this shortcut. Only a single voter still keeps a record.
+
 **Problem.** Every start waited for all voters. With one of three dead, restarting a process stopped every picture until
 the dead voter returned, although a majority ran on sound disks.
 

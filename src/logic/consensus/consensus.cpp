@@ -98,7 +98,8 @@ class Consensus::Implementation {
   void handle_message(TimePoint now, NodeId sender_id, ByteView bytes) {
     std::optional<PeerMessage> message = decode_peer_message(bytes);
     if (!message || sender_id == 0 || sender_id == context.settings.node_id) {
-      ++malformed_message_count;
+      // A later release may have more message types.
+      malformed_message_count += message || !has_unknown_type<PeerMessage>(bytes) ? 1 : 0;
       return;
     }
     const ClusterId cluster_id = context.store.get_identity().cluster_id;
