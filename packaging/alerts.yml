@@ -28,7 +28,7 @@ groups:
           severity: critical
         annotations:
           summary: "No logic node reports that it leads, and without a leader every picture stops"
-          description: "Start a majority of the voters."
+          description: "Start the stopped voters. If too many will not return, run twinrender recover."
 
       - alert: TwinrenderRejoinGateBlocked
         expr: twinrender_condition{code="awaiting_voters"} == 1

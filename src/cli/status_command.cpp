@@ -8,6 +8,7 @@
 #include "daemon/fleet_conditions.h"
 #include "daemon/node_conditions.h"
 #include "daemon/status_json.h"
+#include "logic/consensus/membership.h"
 
 namespace twinrender {
 namespace {
@@ -172,15 +173,14 @@ bool is_cluster_healthy(const LogicReplies& logic_nodes, const EdgeReplies& edge
 
 /// Returns an empty text if leader has enough voters to tolerate a rollback.
 std::string describe_voter_shortage(const LogicStatus& leader) {
-  constexpr std::ptrdiff_t recommended_voter_count_min = 4;
-  const std::ptrdiff_t voter_count = std::ranges::count(leader.members, true, &Member::is_voter);
-  if (voter_count >= recommended_voter_count_min) {
+  const std::size_t voter_count = count_voters(leader.members);
+  if (voter_count >= rollback_tolerant_voter_count_min) {
     return "";
   }
   return fmt::format(
       "hint: with voter_count={}, the rollback of one voter's machine can lose acknowledged inputs. Add voters with "
       "`member add`: at least {} in total, and in production 6 in three zones.",
-      voter_count, recommended_voter_count_min);
+      voter_count, rollback_tolerant_voter_count_min);
 }
 
 /// Returns is_cluster_healthy(). With a position, config has only the edges there.

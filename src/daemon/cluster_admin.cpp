@@ -8,6 +8,7 @@
 
 #include "daemon/keys.h"
 #include "daemon/node_conditions.h"
+#include "logic/consensus/membership.h"
 #include "logic/state/site_registry.h"
 #include "protocol/errors.h"
 #include "runtime/address_text.h"
@@ -157,12 +158,12 @@ std::string describe_outage(const ClusterConfig& config, const LogicReplies& log
   for (const auto& [status, error, failure] : logic_replies) {
     std::erase(silent_voter_ids, status ? status->id : 0);
   }
-  if (2 * silent_voter_ids.size() < voter_count) {
+  if (voter_count - silent_voter_ids.size() >= get_quorum_size(voter_count)) {
     return "Play has stopped: no logic node leads. If this lasts, check their conditions and the network between them.";
   }
   return fmt::format(
-      "Play has stopped: the majority is lost, since only {} of {} voters answer. Start logic node {} on the "
-      "existing data, without --bootstrap. Play then resumes by itself.",
+      "Play has stopped: the quorum is lost, since only {} of {} voters answer. Start logic node {} on the "
+      "existing data, without --bootstrap. Play then resumes by itself. If too many will not return, run `recover`.",
       voter_count - silent_voter_ids.size(), voter_count, fmt::join(silent_voter_ids, ", "));
 }
 
