@@ -68,7 +68,8 @@ def print_figures(lines: list[list[str]]) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("prefix", type=Path)
-    parser.add_argument("output", choices=["pixels", "surfaces"])
+    parser.add_argument("output", choices=["pixels", "surfaces", "built-in"],
+                        help="built-in is the control, with the library's own synchronous decoder")
     parser.add_argument("--players", type=int, default=40)
     parser.add_argument("--duration", type=float, default=90, help="in seconds; a player hands over every 20")
     arguments = parser.parse_args()

@@ -1,5 +1,5 @@
 // Shuttles between two sites with the example's asynchronous decoder, and measures each handover with its own clock.
-// The arguments are "pixels" or "surfaces", the duration in seconds, and those of parse_settings().
+// The arguments are "pixels", "surfaces" or "built-in", the duration in seconds, and those of parse_settings().
 #define _POSIX_C_SOURCE 200809L  // NOLINT(bugprone-reserved-identifier): POSIX names it.
 
 #include "lz4_decoder.h"
@@ -58,7 +58,12 @@ int main(int argc, char** argv) {
   twinrender_site* sites = NULL;
   const twinrender_settings settings = parse_settings(argc - 2, argv + 2, &sites);
   struct DecoderSet decoders = {.has_surfaces = strcmp(argv[1], "surfaces") == 0};
-  connect_with_lz4_decoder(&settings, &decoders);
+  if (strcmp(argv[1], "built-in") == 0) {
+    decoders.frame_size = twinrender_get_frame_size(settings.frame_format);
+    check_result(twinrender_client_connect(&settings, &decoders.client));
+  } else {
+    connect_with_lz4_decoder(&settings, &decoders);
+  }
   const struct Ride ride = start_ride(decoders.client, &settings);
   uint8_t* pixels = malloc(decoders.frame_size);
   struct Meter meter = {.window_freeze = -1};

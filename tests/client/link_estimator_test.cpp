@@ -2,8 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "client/rate/round_trip_estimator.h"
 #include "client/rate/uplink_controller.h"
+#include "client/transport/loss_counter.h"
 
 namespace twinrender {
 namespace {
@@ -121,6 +124,27 @@ TEST(UplinkController, only_a_delay_that_keeps_rising_lowers_the_update_rate) {
   }
   EXPECT_EQ(record_delays(3 * tick_period, 10ms), 2);
   EXPECT_EQ(record_delays(4s, {}), 1);
+}
+
+TEST(LossBurst, is_unexplained_only_if_it_is_consecutive_and_the_link_was_clean) {
+  // Each of 120 ticks has 3 datagrams, and the one before the last loses two.
+  const auto is_unexplained = [](const std::set<std::uint64_t>& lost_numbers) {
+    LossCounter counter;
+    LinkEstimator estimator;
+    TimePoint now;
+    for (std::uint64_t number = 0; number < 360; ++number) {
+      if (!lost_numbers.contains(number)) {
+        counter.record_packet(number);
+      }
+      if (number % 3 == 2) {
+        estimator.record_losses(now += tick_period, counter.take_loss_count(), 2, counter.has_consecutive_losses());
+      }
+    }
+    return estimator.update_estimate(now).has_unexplained_burst();
+  };
+  EXPECT_TRUE(is_unexplained({354, 355}));
+  EXPECT_FALSE(is_unexplained({353, 355}));
+  EXPECT_FALSE(is_unexplained({100, 200, 354, 355}));
 }
 
 }  // namespace

@@ -13,6 +13,8 @@ inline constexpr Duration clean_interval = 10s;
 struct Gap {
   Duration length{};  ///< The largest of those delays.
   bool is_edge_pause = false;
+  /// One resend has been slightly late, which chance losses also cause.
+  bool is_late_resend = false;
 };
 
 /// The lengths of a session's next gaps. Both are 0 without recurring gaps.

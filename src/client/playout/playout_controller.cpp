@@ -60,7 +60,7 @@ void PlayoutController::record_gap(TimePoint now, const Gap& gap) {
   // The whole budget would not even halve the freeze of a longer gap.
   if (gap.length <= 2 * get_slack_max()) {
     gaps_.record_gap(now, gap);
-    gap_time_ = now;
+    gap_time_ = gap.is_late_resend ? gap_time_ : now;
   }
 }
 

@@ -91,7 +91,7 @@ class PlayoutController {
   const ClientTuning& tuning_;
   GapHistory gaps_;
   TimePoint long_path_time_ = distant_past;  ///< When the path was last longer than the reference link.
-  TimePoint gap_time_ = distant_past;        ///< Of the latest entry of gaps_.
+  TimePoint gap_time_ = distant_past;        ///< Of the latest entry of gaps_ that may be a stall.
   Duration mean_decode_time_{};
   Duration first_decode_time_{};
   DecodeLatencyMeter decode_latency_;

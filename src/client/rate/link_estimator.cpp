@@ -84,12 +84,14 @@ void LinkEstimator::record_round_trip(Duration excess_round_trip) {
   estimate_.jitter += (std::min(excess_round_trip, 2 * tick_period) - estimate_.jitter) / long_sample_count;
 }
 
-void LinkEstimator::record_losses(TimePoint now, std::uint64_t loss_count, int parity_count) {
+void LinkEstimator::record_losses(TimePoint now, std::uint64_t loss_count, int parity_count, bool are_consecutive) {
   lost_datagram_count_ += loss_count;
   loss_time_ = loss_count > 0 ? now : loss_time_;
   if (loss_count > 1) {
     burst_time_ = now;
     ++recent_burst_count_;
+    // The average starts from 0, so it is too low in a session's first seconds.
+    estimate_.is_burst_unexplained = are_consecutive && estimate_.loss_share <= lossy_loss_share * loss_weight_;
   }
   const double shard_count = estimate_.data_shard_count;
   // No state lag bridges a longer burst.
@@ -102,6 +104,7 @@ void LinkEstimator::record_losses(TimePoint now, std::uint64_t loss_count, int p
   const double independent_count = std::min(static_cast<double>(loss_count), std::max(1.0, shard_count / 2));
   estimate_.loss_share +=
       (independent_count / (shard_count + parity_count) - estimate_.loss_share) / (2 * long_sample_count);
+  loss_weight_ += (1 - loss_weight_) / (2 * long_sample_count);
 }
 
 const LinkEstimate& LinkEstimator::update_estimate(TimePoint now) {

@@ -38,6 +38,8 @@ struct LinkEstimate {
   /// Several datagrams have recently been lost in one tick, and more often than two streams do in one blackout.
   bool has_loss_bursts = false;
   bool has_frequent_bursts = false;
+  /// The latest burst took consecutive datagrams, on a link whose independent losses are too rare to coincide.
+  bool is_burst_unexplained = false;
   /// In frames. Outages do not count. It starts from one single loss, or a chance pair would be a long burst.
   double mean_burst_length = 1;
 
@@ -50,9 +52,9 @@ struct LinkEstimate {
   [[nodiscard]] bool has_long_bursts() const {
     return has_loss_bursts && mean_burst_length >= (has_frequent_bursts ? 1.5 : 2);
   }
-  /// True just after a burst on a link whose independent losses are too rare to coincide.
+  /// True just after such a burst.
   [[nodiscard]] bool has_unexplained_burst() const {
-    return time_since_burst <= 2 * tick_period && loss_share < lossy_loss_share;
+    return time_since_burst <= 2 * tick_period && is_burst_unexplained;
   }
   [[nodiscard]] bool is_congested() const { return queue_time > Duration{}; }
 };
@@ -64,7 +66,7 @@ class LinkEstimator {
   /// excess_round_trip is one round trip minus the path's least.
   void record_round_trip(Duration excess_round_trip);
   /// Records how many datagrams one stream has lost in one tick, in which a frame had parity_count parity shards.
-  void record_losses(TimePoint now, std::uint64_t loss_count, int parity_count);
+  void record_losses(TimePoint now, std::uint64_t loss_count, int parity_count, bool are_consecutive = true);
 
   /// Call it at least once per tick.
   const LinkEstimate& update_estimate(TimePoint now);
@@ -97,6 +99,7 @@ class LinkEstimator {
   BusyPeriod busy_;
   TimePoint queue_end_time_ = distant_past;
   WindowedExtremum<double, std::greater<>> frame_size_max_{10s};
+  double loss_weight_ = 0;  ///< The sum of the weights of the samples in LinkEstimate::loss_share.
   TimePoint loss_time_ = distant_past;
   TimePoint burst_time_ = distant_past;
   std::uint64_t recent_burst_count_ = 0;

@@ -42,7 +42,8 @@ TimePoint FrameRequester::send_requests(TimePoint now) {
   requested_tick = std::max(requested_tick, std::min(expired_tick, subtract_saturated(due_tick, 1)));
   for (Stream* stream : attempts_.get_streams()) {
     if (stream != nullptr && requested_tick < due_tick) {
-      context_.link.record_losses(now, stream->take_loss_count(), protection_.parity_count);
+      context_.link.record_losses(now, stream->take_loss_count(), protection_.parity_count,
+                                  stream->has_consecutive_losses());
     }
   }
   while (requested_tick < due_tick) {

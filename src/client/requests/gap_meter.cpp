@@ -10,6 +10,12 @@ constexpr Duration recurrence_interval_max = 30s;
 /// A blackout of one tick in every second loses less.
 constexpr double blackout_loss_share_max = 0.02;
 
+/// True if one resend after an isolated loss explains the delay of arrival.
+bool is_single_resend(const ClientContext& context, const Stream& source, const FrameArrival& arrival, Duration delay) {
+  return arrival.is_resent && !context.link.get_estimate().has_long_bursts() &&
+         delay <= base_slack + source.get_round_trip() + tick_period;
+}
+
 }  // namespace
 
 TimePoint get_earliest_arrival(const PresentationTimeline& timeline, const Stream& stream, const SentRequest& sent) {
@@ -43,7 +49,9 @@ std::optional<Gap> GapMeter::measure_gap(TimePoint now, const ClientContext& con
     }
     if (const Duration delay = measure_delay(context, source, *sent, *arrival);
         delay > base_slack + sent->postponement) {
-      gap_ = delay > gap_.length ? Gap{delay, arrival->edge_delay > delay / 2} : gap_;
+      gap_ = delay > gap_.length
+                 ? Gap{delay, arrival->edge_delay > delay / 2, is_single_resend(context, source, *arrival, delay)}
+                 : gap_;
     } else if (const Gap gap = std::exchange(gap_, {});
                gap.length > Duration{} && !(gap.is_edge_pause && std::exchange(has_counted_pause_, true))) {
       return gap;
@@ -77,13 +85,12 @@ Duration GapMeter::measure_delay(const ClientContext& context, const Stream& sou
   // The edge has spent the slack on waiting for its feed, and then predicted the state.
   const bool has_waited = arrival.state_tick + request.state_lag < request.tick &&
                           arrival.time <= context.timeline.get_arrival_deadline(request.tick);
-  const Duration resend_time = source.get_round_trip() + tick_period;
   // Lead is no remedy for any loss while resends are disabled.
   if (has_waited || (arrival.is_resent && !context.settings.tuning.is_retransmission_enabled)) {
     return {};
   }
   // More parity would have repaired a chance loss. A short blackout takes the parity too, and recurs.
-  if (arrival.is_resent && !context.link.get_estimate().has_long_bursts() && delay <= base_slack + resend_time) {
+  if (is_single_resend(context, source, arrival, delay)) {
     // A frame that a late edge has omitted is resent too, but leaves no hole in the packet numbers.
     const LinkEstimate& link = context.link.get_estimate();
     const bool has_other_cause =

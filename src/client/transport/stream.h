@@ -79,6 +79,7 @@ class Stream {
   }
   /// See LossCounter. Call it once per tick.
   [[nodiscard]] std::uint64_t take_loss_count() { return losses_.take_loss_count(); }
+  [[nodiscard]] bool has_consecutive_losses() const { return losses_.has_consecutive_losses(); }
   [[nodiscard]] float get_loss_share() const { return losses_.get_loss_share(); }
 
   [[nodiscard]] const SiteDescriptor& get_site() const { return site_; }
