@@ -16,3 +16,10 @@ up to 1.8 s. Undoing the attempt would have kept them there.
 
 **Open.** If the first attempt on a jittery radio fails, the player stays for 30 s (`TileStream.known_issue`). A retry after a silent twin freed 23 of 24 players,
 but not one whose neighbor returned during the attempt, which looks like a queue. It was undone, since a queued radio also has silent twins.
+
+**Repeated attempts.** `InterStream.tries_at_most_one_recovery_per_player_while_its_frames_overflow_the_queue_of_the_radio` held only by
+its seed: 4 of 14 seeds failed in 0.5.2, and a change of the encoding made the tested one fail. A probed server whose replies had all been
+queued by a similar time looked free of a queue, at round trips of up to 170 ms on a path of about 15 ms. After one attempt, a reply
+now also counts as queued if it exceeds the source's least round trip while the source shows a queue. 1 of 28 seeds still repeats attempts,
+which are cancelled. The cost is that a player whose first attempt has failed does not leave a starved and queued source for a server
+45 ms further away within 30 s.

@@ -82,6 +82,10 @@ void AttemptStateMachine::record_probe_result(TimePoint now, const Candidate& se
     // Jitter looks like a queue, and only an attempt tells them apart.
     const bool has_recent_attempt = now - starvation_attempt_time_ < damping_window;
     const bool is_trial_due = search_ && search_->is_prolonged(now) && !has_recent_attempt;
+    if (has_recent_attempt) {
+      witness_queues_.compare_with_source(now, server.site.id, round_trip, source_->get_round_trip(),
+                                          context_.link.get_estimate().excess_delay);
+    }
     const bool is_queue_free =
         witness_queues_.record_reply(now, server.site.id, round_trip, context_.link.get_estimate().excess_delay,
                                      has_recent_attempt ? starvation_attempt_time_ : now);

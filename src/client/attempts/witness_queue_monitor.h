@@ -27,6 +27,16 @@ class WitnessQueueMonitor {
     return start_time - path.queue_time >= queue_memory;
   }
 
+  /// Call it before record_reply() once an attempt has been made at the witnesses' advice. If every reply of a server
+  /// has been queued, its own least round trip hides the queue, so the source's takes its place.
+  void compare_with_source(TimePoint now, const std::string& site_id, Duration round_trip, Duration source_round_trip,
+                           Duration source_queueing_delay) {
+    if (std::min(round_trip - source_round_trip, source_queueing_delay) > silence_timeout) {
+      Path& path = paths_[site_id];
+      path.queue_time = path.reply_time = now;
+    }
+  }
+
  private:
   static constexpr Duration round_trip_window = 5s;
   /// A queue drains between frames, so it takes several rounds of probes to rule one out.
