@@ -107,7 +107,9 @@ class RendererPool {
   std::size_t overdue_count_ = 0;
   std::size_t overdue_load_count_ = 0;
   std::uint64_t memory_bytes_ = 0;
-  std::uint8_t render_latency_ms_ = 0;  ///< It keeps its value while no renderer serves.
+  /// It keeps its value while no renderer serves. The first value is high, since a client can only lower the
+  /// presentation delay that it has chosen at its join.
+  std::uint8_t render_latency_ms_ = tick_period / 1ms;
 
   RendererWork work_;
   std::uint64_t refused_tick_count_ = 0;  ///< In the current update.
