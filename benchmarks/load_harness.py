@@ -29,6 +29,8 @@ class Edge:
     cores: Sequence[int]
     max_sessions: int = 1000
     extra_toml: str = ""
+    worker_count: int | None = None
+    """By default, one per core."""
 
 
 @dataclass(frozen=True)
@@ -99,8 +101,8 @@ class LoadCluster:
         for index, edge in enumerate(edges):
             config += (f'[[edge]]\nsite_id = "s{index + 1}"\nlatitude = {get_latitude(index)}\n'
                        f"longitude = {LONGITUDE}\nmax_sessions = {edge.max_sessions}\n"
-                       f"worker_count = {len(edge.cores)}\n{self.format_addresses(EDGE_PORT + index)}"
-                       f"{edge.extra_toml}\n")
+                       f"worker_count = {edge.worker_count or len(edge.cores)}\n"
+                       f"{self.format_addresses(EDGE_PORT + index)}{edge.extra_toml}\n")
             sites += f"s{index + 1},{get_latitude(index)},{LONGITUDE},{edge.max_sessions},0\n"
         (self.directory / "cluster.toml").write_text(config)
         (self.directory / "sites.csv").write_text(sites)

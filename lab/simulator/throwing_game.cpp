@@ -34,6 +34,7 @@ class ThrowingRenderer final : public Decorator<Renderer> {
   void prefetch() const override { begin_call(GameCall::prefetch).prefetch(); }
   void render(const Scene& scene, MutableByteView frame) override { begin_call(GameCall::render).render(scene, frame); }
   bool write_cosmetic_mask(MutableByteView mask) override { return get_target().write_cosmetic_mask(mask); }
+  bool reset_for_reuse() override { return get_target().reset_for_reuse(); }
 };
 
 class ThrowingEncoder final : public Decorator<StreamEncoder> {
@@ -54,6 +55,7 @@ class ThrowingCodec final : public Decorator<StreamCodec> {
 
   [[nodiscard]] std::size_t get_encoded_size_max() const override { return get_target().get_encoded_size_max(); }
   [[nodiscard]] bool is_lossless() const override { return get_target().is_lossless(); }
+  [[nodiscard]] bool can_encode_surfaces() const override { return get_target().can_encode_surfaces(); }
   [[nodiscard]] std::unique_ptr<StreamEncoder> create_encoder() override {
     return std::make_unique<ThrowingEncoder>(begin_call(GameCall::create_encoder).create_encoder(), get_hook());
   }

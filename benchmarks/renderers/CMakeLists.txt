@@ -1,0 +1,2 @@
+add_executable(emulated_engine emulated_engine.cpp)
+target_link_libraries(emulated_engine PRIVATE twinrender_program twinrender_simulator twinrender_creatures twinrender_heap)
