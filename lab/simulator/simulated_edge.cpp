@@ -137,13 +137,17 @@ void SimulatedEdge::run_worker(std::size_t worker_index, TimePoint now) {
   const std::size_t batch_size =
       std::max<std::int64_t>(1, batch_duration_max / (render_time + get_wall_time(typical_datagram_cost)));
   send_count_ = 0;
-  send_delay_ = render_time > batch_duration_max ? render_time : Duration{};
+  // A pooled renderer's frame takes the worker's time when it is complete.
+  const bool is_inline = game_.get_profile().has_inline_renderers;
+  encoding_time_ = is_inline ? Duration{} : render_time;
+  send_delay_ = is_inline && render_time > batch_duration_max ? render_time : Duration{};
   const std::size_t frame_count = node_->poll_worker(worker_index, now, batch_size);
-  // A tick that the frame rate omits sends nothing, and a pooled renderer's frame leaves after its tick.
-  const std::size_t sent_frame_count =
-      game_.get_profile().has_inline_renderers ? std::min(frame_count, send_count_) : send_count_;
+  send_delay_ = render_time > batch_duration_max ? render_time : Duration{};
+  const bool has_completion = frame_count < batch_size && node_->send_completed_frame(worker_index, now);
+  // A tick that the frame rate omits sends nothing.
+  const std::size_t sent_count = std::min<std::size_t>(is_inline ? frame_count : has_completion ? 1 : 0, send_count_);
   const Duration busy_time =
-      render_time * static_cast<std::int64_t>(sent_frame_count) + get_wall_time(datagram_cost_sum_ + advance_cost_sum_);
+      render_time * static_cast<std::int64_t>(sent_count) + get_wall_time(datagram_cost_sum_ + advance_cost_sum_);
   node_->record_busy_time(worker_index, busy_time);
   if (const Duration throttled_time = host_.use_cpu(get_context().scheduler.get_time(),
                                                     probe_time + std::chrono::round<Duration>(busy_time * cpu_share_));
@@ -151,7 +155,8 @@ void SimulatedEdge::run_worker(std::size_t worker_index, TimePoint now) {
     stall(throttled_time);
   }
   worker.busy_end_time = now + busy_time;
-  worker.wake_time = frame_count == batch_size ? now + busy_time : std::max(now + busy_time, worker.poll_time);
+  worker.wake_time =
+      frame_count == batch_size || has_completion ? now + busy_time : std::max(now + busy_time, worker.poll_time);
 }
 
 void SimulatedEdge::follow_spare_targets() {

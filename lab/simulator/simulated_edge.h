@@ -77,7 +77,9 @@ class SimulatedEdge final : public SimulatedServer, private DatagramSender, priv
   void send_message(ConnectionId connection_id, Bytes message) override;
   [[nodiscard]] HostSample take_sample() const override { return host_.get_sample(get_context().scheduler.get_time()); }
   [[nodiscard]] Duration read_cpu_time() const override { return take_sample().cpu_time; }
-  [[nodiscard]] TimePoint read_work_clock() const override { return TimePoint(advance_cost_sum_); }
+  [[nodiscard]] TimePoint read_work_clock() const override {
+    return TimePoint(advance_cost_sum_ + encoding_time_ * static_cast<std::int64_t>(send_count_));
+  }
   [[nodiscard]] std::uint64_t measure_send_queue(std::size_t /*worker_index*/) override {
     return take_sample().queued_byte_count / workers_.size();
   }
@@ -104,6 +106,7 @@ class SimulatedEdge final : public SimulatedServer, private DatagramSender, priv
   Duration advance_cost_sum_{};
   std::size_t send_count_ = 0;
   Duration send_delay_{};
+  Duration encoding_time_{};
   bool is_feed_throttled_ = false;
   DatagramHandler datagram_handler_;
   const LogicNodeList& logic_nodes_;

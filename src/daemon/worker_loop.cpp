@@ -56,11 +56,17 @@ void WorkerLoop::run(EdgeNode& node, const std::stop_token& stop_token, const st
 }
 
 void WorkerLoop::wait_for_poll(EdgeNode& node, TimePoint poll_time) {
-  while (Clock::now() < poll_time && completion_signal_.wait_until(poll_time)) {
-    const TimePoint start_time = Clock::now();
-    node.send_completed_frames(worker_index_, start_time);
-    socket_->flush();
-    node.record_busy_time(worker_index_, Clock::now() - start_time);
+  TimePoint now = Clock::now();
+  // Completed frames get their time even if the pass has overrun.
+  const TimePoint end_time = std::max(poll_time, now + render_duration_max);
+  while (now < end_time) {
+    if (node.send_completed_frame(worker_index_, now)) {
+      socket_->flush();
+      node.record_busy_time(worker_index_, Clock::now() - now);
+    } else if (now >= poll_time || !completion_signal_.wait_until(poll_time)) {
+      return;
+    }
+    now = Clock::now();
   }
 }
 

@@ -26,7 +26,7 @@ class EdgeHost {
   [[nodiscard]] virtual std::unique_ptr<RendererExecutor> start_renderer(std::unique_ptr<RendererDriver> /*driver*/) {
     throw InvariantError("this host requires GameProfile::has_inline_renderers");
   }
-  /// Has the worker call EdgeNode::send_completed_frames() without waiting for its next poll. Runs on any thread.
+  /// Has the worker call EdgeNode::send_completed_frame() without waiting for its next poll. Runs on any thread.
   virtual void wake_worker(std::size_t /*worker_index*/) {}
 };
 

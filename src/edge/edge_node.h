@@ -30,9 +30,9 @@ class EdgeNode {
   /// Renders up to frame_count_max due frames, and returns their number. Call it again at once if that is
   /// frame_count_max.
   std::size_t poll_worker(std::size_t worker_index, TimePoint now, std::size_t frame_count_max);
-  /// Encodes and sends the frames that pooled renderers have completed. poll_worker() does so too.
-  void send_completed_frames(std::size_t worker_index, TimePoint now) {
-    workers_.get_worker(worker_index).send_completed_frames(now);
+  /// Encodes and sends the oldest frame that a pooled renderer has completed. Returns false if there is none.
+  bool send_completed_frame(std::size_t worker_index, TimePoint now) {
+    return workers_.get_worker(worker_index).send_completed_frame(now);
   }
   /// Reports time that the worker's thread spent outside its sleep. Admission derives the cost of a session from it.
   void record_busy_time(std::size_t worker_index, Duration busy_time);

@@ -83,7 +83,7 @@ TickOutcome FramePipeline::run_tick(TimePoint now, Duration wait_time) {
     outcome = TickOutcome::no_frame;
     run_game_code(context_, record_, [&] {
       if (try_submit_frame(now, pending.tick, wait_time)) {
-        outcome = TickOutcome::submitted;
+        outcome = renderer_->is_inline() ? TickOutcome::completed : TickOutcome::submitted;
       }
     });
   }

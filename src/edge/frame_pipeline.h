@@ -11,6 +11,7 @@ enum class TickOutcome : std::uint8_t {
   omitted,   ///< The tick is not due, or the client expects no frame for it.
   no_frame,  ///< The instance has no state for the tick, or its renderer cannot take it.
   submitted,
+  completed,  ///< By an inline renderer. Take the frame at once.
 };
 
 /// Makes one instance's frames: it schedules ticks, builds their scenes, warms up the renderer, and encodes what that

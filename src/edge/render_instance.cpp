@@ -205,19 +205,22 @@ bool RenderInstance::run_tick(TimePoint now, Duration wait_time) {
   const TickOutcome outcome = pipeline_.run_tick(now, wait_time);
   if (outcome == TickOutcome::no_frame) {
     send_status(now);
+  } else if (outcome == TickOutcome::completed) {
+    send_completed_frame(now);
   }
-  send_completed_frames(now);
   return outcome != TickOutcome::omitted;
 }
 
-void RenderInstance::send_completed_frames(TimePoint now) {
+bool RenderInstance::send_completed_frame(TimePoint now) {
+  bool has_sent = false;
   run_game_code(context_, *record_, [&] {
-    while (const std::optional<CompletedFrame> frame = pipeline_.take_completed_frame(now)) {
-      if (!record_->has_renderer_failed) {
-        downlink_.send_frame(now, frame->header.tick, pipeline_.encode_payload(*frame, get_status(now)));
-      }
+    const std::optional<CompletedFrame> frame = pipeline_.take_completed_frame(now);
+    if (frame && !record_->has_renderer_failed) {
+      downlink_.send_frame(now, frame->header.tick, pipeline_.encode_payload(*frame, get_status(now)));
+      has_sent = true;
     }
   });
+  return has_sent;
 }
 
 StreamStatus RenderInstance::get_status(TimePoint now) const {

@@ -23,7 +23,8 @@ class RenderInstance {
   /// Starts the pending frame if it is due. For a tick that has no frame it sends the status alone.
   /// wait_time is how long the frame has been due. Returns false if the tick is omitted.
   bool run_tick(TimePoint now, Duration wait_time);
-  void send_completed_frames(TimePoint now);
+  /// Returns false if the renderer has completed no further frame.
+  bool send_completed_frame(TimePoint now);
   void send_status(TimePoint now) { downlink_.send_message(get_status(now)); }
   void send_paced_shards(TimePoint now) { downlink_.send_paced_shards(now); }
   /// Replays further past poses within the worker's ReplayBudget.

@@ -136,7 +136,8 @@ std::size_t RenderWorker::run_due_frames(TimePoint now, std::span<const DueFrame
   pacing_time_ = batch.size() < frames.size() ? now : pacing_time_;
   prefetch_instances(batch);
   for (std::size_t position = 0; position < batch.size(); ++position) {
-    if (frames[position].urgency != FrameUrgency::starved && !check_send_queue(now, limits)) {
+    if (frames[position].urgency != FrameUrgency::starved &&
+        !(context_.encoding_pacer.has_room(now, completions_.size()) && check_send_queue(now, limits))) {
       return position;
     }
     if (position + 1 < batch.size()) {
@@ -149,17 +150,28 @@ std::size_t RenderWorker::run_due_frames(TimePoint now, std::span<const DueFrame
   return batch.size();
 }
 
-void RenderWorker::send_completed_frames(TimePoint now) {
-  for (const RoutingId key : context_.completions.take_all()) {
-    if (const auto entry = indexes_.find(key); entry != indexes_.end()) {
-      instances_[entry->second]->send_completed_frames(now);
+void RenderWorker::take_completions() {
+  std::ranges::copy(context_.completions.take_all(), std::back_inserter(completions_));
+}
+
+bool RenderWorker::send_completed_frame(TimePoint now) {
+  take_completions();
+  if (completions_.empty()) {
+    return false;
+  }
+  if (const auto entry = indexes_.find(completions_.front()); entry != indexes_.end()) {
+    const TimePoint start_time = context_.host->read_work_clock();
+    if (instances_[entry->second]->send_completed_frame(now)) {
+      context_.encoding_pacer.record_encoding(context_.host->read_work_clock() - start_time);
     }
   }
+  completions_.pop_front();
+  return true;
 }
 
 std::size_t RenderWorker::poll(TimePoint now, std::size_t frame_count_max, RenderLimits limits) {
   load_site_updates(now);
-  send_completed_frames(now);
+  take_completions();
   context_.replay_budget.refill(now, *context_.host);
   if (now >= next_end_check_time_) {
     next_end_check_time_ = now + end_check_interval;

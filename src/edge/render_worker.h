@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include <absl/container/flat_hash_map.h>
@@ -32,13 +33,15 @@ class RenderWorker {
   void prefetch_receivers(std::span<const ByteView> datagrams) const;
   /// Returns false if datagram names no instance of this worker or is invalid.
   bool handle_datagram(TimePoint now, const Address& source, MutableByteView datagram);
-  void send_completed_frames(TimePoint now);
+  /// See EdgeNode.
+  bool send_completed_frame(TimePoint now);
   /// See EdgeNode::poll_worker().
   std::size_t poll(TimePoint now, std::size_t frame_count_max, RenderLimits limits);
 
  private:
   /// Takes the latest view and the new instances from the control thread.
   void load_site_updates(TimePoint now);
+  void take_completions();
   void remove_instance(std::size_t index);
   /// Runs a prefix of frames within limits, and returns its size.
   std::size_t run_due_frames(TimePoint now, std::span<const DueFrame> frames, const RenderLimits& limits);
@@ -52,6 +55,7 @@ class RenderWorker {
   absl::flat_hash_map<RoutingId, std::size_t> indexes_;
   /// The number of instances with each mask key. There are several only during a rotation of the token key.
   std::map<SecretKey, std::size_t> mask_key_counts_;
+  std::deque<RoutingId> completions_;  ///< Taken from WorkerContext::completions.
   SendQueueLimit send_queue_limit_;
   TimePoint pacing_time_ = distant_past;  ///< When RenderLimits::frame_count_max last held back a frame.
   TimePoint update_time_ = distant_past;

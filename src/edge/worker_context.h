@@ -8,6 +8,7 @@
 #include "edge/edge_statistics.h"
 #include "edge/edge_view.h"
 #include "edge/pose_replay.h"
+#include "edge/renderers/encoding_pacer.h"
 #include "edge/stalls/stall_report_limiter.h"
 #include "protocol/aligned_bytes.h"
 #include "protocol/datagram.h"
@@ -121,6 +122,7 @@ struct WorkerContext {
   Mailbox<RoutingId> completions{std::numeric_limits<std::size_t>::max()};
   /// A Downlink may have shards that wait for their burst.
   bool has_paced_shards = false;
+  EncodingPacer encoding_pacer{poll_interval};
   ReplayBudget replay_budget{poll_interval};
   /// An instance may have poses that replay_budget did not cover.
   bool has_pending_replay = false;

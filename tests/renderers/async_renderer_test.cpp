@@ -55,6 +55,14 @@ TEST_F(AsyncFrames, a_fence_of_4_ms_costs_a_worker_under_10_percent_of_its_sessi
   }
 }
 
+TEST_F(AsyncFrames, an_overloaded_worker_keeps_serving_as_many_sessions_as_it_can) {
+  frame_latency = 4ms;
+  start_with_players(1, 12);
+  cluster->get_site("s1").set_frame_cost(2ms);
+  cluster->advance_time(600ms);
+  EXPECT_GE(measure_frame_rate(400ms), 7 * ticks_per_second);
+}
+
 TEST_F(AsyncFrames, three_frames_in_flight_keep_the_rendered_frame_rate_at_a_latency_of_40_ms) {
   frame_latency = 40ms;
   start_with_players(1, 4);

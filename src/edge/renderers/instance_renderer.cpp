@@ -40,6 +40,7 @@ void InstanceRenderer::prefetch_state() const {
 
 void InstanceRenderer::submit_frame(TimePoint now, const Scene& scene, const FrameHeader& header, FrameNeeds needs) {
   if (!inline_renderer_) {
+    context_.encoding_pacer.record_submission(now);
     slot_->queue_frame(now, scene, header, needs);
     return;
   }

@@ -25,6 +25,7 @@ class InstanceRenderer {
     }
   }
   void prefetch_state() const;
+  [[nodiscard]] bool is_inline() const { return inline_renderer_ != nullptr; }
   /// The functions below, except take_completed_frame(), require that it has returned true.
   [[nodiscard]] bool poll_readiness() { return inline_renderer_ ? inline_renderer_->is_ready() : try_attach_slot(); }
   /// False while the renderer is behind with its scenes.

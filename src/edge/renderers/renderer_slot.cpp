@@ -42,6 +42,9 @@ void RendererSlot::request_destruction() {
 void RendererSlot::attach_worker(Callback wake_worker) {
   const std::scoped_lock lock(mutex_);
   wake_worker_ = std::move(wake_worker);
+  if (wake_worker_ && status_.has_failed) {
+    wake_worker_();
+  }
 }
 
 bool RendererSlot::can_queue_scene() const {
