@@ -128,6 +128,7 @@ class ConfigReader {
     assign_if_present(settings.worker_count, reader.find_integer("worker_count", 1, worker_count_max));
     settings.poll_interval = read_edge_poll_interval(reader);
     assign_if_present(settings.utilization_max, reader.find_real("utilization_max", 0.01, 1));
+    assign_if_present(settings.spare_renderer_count, reader.find_integer("spare_renderer_count", 0, 10'000));
     read_video_keys(reader, settings);
     assign_if_present(settings.render_extra_cost, reader.find_integer("render_extra_cost", 0, 1'000'000));
     assign_if_present(settings.render_serial_cost, reader.find_integer("render_serial_cost", 0, 1'000'000));

@@ -47,6 +47,7 @@ toml::table make_edge_table(const EdgeConfig& edge, const std::filesystem::path&
                     {"worker_count", to_integer(settings.worker_count)},
                     {"poll_interval_ms", settings.poll_interval / 1ms},
                     {"utilization_max", settings.utilization_max},
+                    {"spare_renderer_count", to_integer(settings.spare_renderer_count)},
                     {"codec", settings.codec_name},
                     {"bitrate_kbit_per_s", to_integer(settings.bitrate_kbit_per_s)},
                     {"frame_scale", to_integer(settings.frame_scale)},

@@ -299,6 +299,22 @@ std::string describe_blocked_workers(const EdgeStatus& status) {
              : "";
 }
 
+std::string describe_first_renderer_loads(const EdgeStatus& status) {
+  return status.statistics.is_awaiting_renderers
+             ? fmt::format("ready_renderer_count={}: the edge is ready once it has loaded its reserve for recoveries",
+                           status.statistics.ready_renderer_count)
+             : "";
+}
+
+std::string describe_overdue_renderers(const EdgeStatus& status) {
+  return status.statistics.overdue_renderer_count > 0
+             ? fmt::format(
+                   "overdue_renderer_count={}: calls of the game do not return. No session waits for them, but they "
+                   "keep their threads and memory until the edge restarts",
+                   status.statistics.overdue_renderer_count)
+             : "";
+}
+
 std::string describe_limited_frame_rates(const EdgeStatus& status) {
   return status.statistics.limited_instance_count > 0
              ? "sessions above the capacity cannot leave, so the newest ones have a lower frame rate. See "
@@ -348,6 +364,8 @@ constexpr auto edge_condition_types = std::to_array<ConditionType<EdgeStatus>>({
     {"slow_late_frames", false, describe_slowness<SlowCause::late_frames>},
     {"slow_stalls", false, describe_slowness<SlowCause::stalls>},
     {"workers_blocked", false, describe_blocked_workers},
+    {"renderers_loading", false, describe_first_renderer_loads},
+    {"renderers_overdue", false, describe_overdue_renderers},
     {"frame_rates_limited", false, describe_limited_frame_rates},
     {"foreign_feed_nodes", false, describe_foreign_feed_nodes},
     {"certificate_expiring", false, describe_certificate_expiry<EdgeStatus>},

@@ -9,7 +9,7 @@ namespace twinrender {
 struct EdgeStatistics {
   Tick state_tick = 0;
   std::optional<Duration> feed_lag;  ///< Absent before the first committed tick.
-  bool is_ready = false;             ///< The feed is current, so the edge can admit.
+  bool is_ready = false;             ///< The feed is current, and is_awaiting_renderers is false.
   bool is_draining = false;
   bool are_migrations_paused = false;
   std::uint32_t instance_count = 0;          ///< Served sessions, twins and reservations.
@@ -25,6 +25,7 @@ struct EdgeStatistics {
   std::uint32_t ready_renderer_count = 0;
   std::uint32_t loading_renderer_count = 0;
   std::uint32_t overdue_renderer_count = 0;
+  bool is_awaiting_renderers = false;       ///< The pool has yet to fill its reserve for the first time.
   std::uint64_t renderer_memory_bytes = 0;  ///< As reported, or of their child processes.
   std::string slow_cause;                   ///< One of slow_cause_names, or empty while the edge is healthy.
   double slow_score = 0;                    ///< See HealthMonitor::get_score().

@@ -391,7 +391,7 @@ PoolLimits SiteAdmission::get_pool_limits() const {
   if (!has_estimator_sample_) {
     return {};
   }
-  return {policy_.get_limit(AdmissionPriority::recovery), estimator_.get_spare_core_count()};
+  return {drain_rate_ ? 0 : policy_.get_limit(AdmissionPriority::recovery), estimator_.get_spare_core_count()};
 }
 
 void SiteAdmission::fill_view(TimePoint now, EdgeView& view) const {

@@ -91,8 +91,9 @@ auto get_fields(const EdgeConfig& edge) {
   return std::tie(edge.address, edge.bind_address, edge.admin_address, edge.realtime_priority, edge.feed_node_ids,
                   edge.udp.is_offload_enabled, edge.load_log_path, edge.drain_sessions_per_s, edge.drain_timeout_s,
                   edge.backhaul_ms, edge.egress_mbit_per_s, settings.site, settings.max_sessions, settings.worker_count,
-                  settings.poll_interval, settings.utilization_max, settings.is_admission_enabled, settings.codec_name,
-                  settings.render_extra_cost, settings.render_serial_cost, settings.defect);
+                  settings.poll_interval, settings.utilization_max, settings.spare_renderer_count,
+                  settings.is_admission_enabled, settings.codec_name, settings.render_extra_cost,
+                  settings.render_serial_cost, settings.defect);
 }
 
 TEST_F(ClusterConfigTest, writing_preserves_every_value) {
@@ -111,7 +112,8 @@ TEST_F(ClusterConfigTest, writing_preserves_every_value) {
                               .codec_name = "lz4",
                               .render_extra_cost = 8,
                               .render_serial_cost = 9,
-                              .defect = "chroma"};
+                              .defect = "chroma",
+                              .spare_renderer_count = 11};
   const NodeConfig node{"a:1", "[::]:2", "b:3", 4};
   config.edges[0] = {node, settings, {2}, {!UdpOptions{}.is_offload_enabled}, "/load.csv", 9, 10, 1.5, 100};
   write_cluster_config(config, path);

@@ -43,6 +43,21 @@ class HostMeasurement : public testing::Test {
   TemporaryDirectory root;
 };
 
+TEST_F(HostMeasurement, the_machine_and_each_cgroup_limit_the_available_memory) {
+  write_file("proc/meminfo", "MemTotal: 9000 kB\nMemAvailable: 4000 kB\n");
+  write_file("proc/self/status", "Name:\tedge\nRssAnon:\t 3 kB\n");
+  write_file("proc/self/cgroup", "4:memory:/edge\n0::/edge.service\n");
+  write_file("sys/fs/cgroup/edge.service/memory.max", "max\n");
+  EXPECT_EQ(measure_memory(root.get_path()).available_bytes, 4000 * 1024);
+  EXPECT_EQ(measure_memory(root.get_path()).resident_bytes, 3 * 1024U);
+  write_file("sys/fs/cgroup/edge.service/memory.max", "9000\n");
+  write_file("sys/fs/cgroup/edge.service/memory.stat", "anon 2000\nfile 6000\nshmem 500\n");
+  EXPECT_EQ(measure_memory(root.get_path()).available_bytes, 6500);
+  write_file("sys/fs/cgroup/memory/edge/memory.limit_in_bytes", "5000\n");
+  write_file("sys/fs/cgroup/memory/edge/memory.stat", "total_cache 3000\ntotal_rss 1000\n");
+  EXPECT_EQ(measure_memory(root.get_path()).available_bytes, 4000);
+}
+
 TEST_F(HostMeasurement, the_lowest_quota_of_the_cgroup_and_its_ancestors_limits_the_cores) {
   write_file("proc/self/cgroup", "1:name=systemd:/\n0::/system.slice/edge.service\n");
   write_file("sys/fs/cgroup/system.slice/edge.service/cpu.max", "max 100000\n");

@@ -31,6 +31,16 @@ TEST(NodeConditions, rule_failure_is_reported_for_ten_minutes) {
   EXPECT_EQ(list_codes(status), std::vector<std::string>{});
 }
 
+TEST(NodeConditions, first_and_overdue_renderer_loads_are_reported) {
+  EdgeStatus status;
+  for (const int expected_count : {0, 1}) {
+    status.statistics.is_awaiting_renderers = expected_count > 0;
+    status.statistics.overdue_renderer_count = expected_count;
+    EXPECT_EQ(std::ranges::count(list_codes(status), "renderers_loading"), expected_count);
+    EXPECT_EQ(std::ranges::count(list_codes(status), "renderers_overdue"), expected_count);
+  }
+}
+
 TEST(NodeConditions, blocked_worker_is_reported) {
   EdgeStatus status;
   EXPECT_EQ(std::ranges::count(list_codes(status), "workers_blocked"), 0);

@@ -55,12 +55,12 @@ TEST_F(AsyncFrames, a_fence_of_4_ms_costs_a_worker_under_10_percent_of_its_sessi
   }
 }
 
-TEST_F(AsyncFrames, an_overloaded_worker_keeps_serving_as_many_sessions_as_it_can) {
+TEST_F(AsyncFrames, an_overloaded_worker_leaves_its_oldest_sessions_unaffected) {
   frame_latency = 4ms;
   start_with_players(1, 12);
   cluster->get_site("s1").set_frame_cost(2ms);
   cluster->advance_time(600ms);
-  EXPECT_GE(measure_frame_rate(400ms), 7 * ticks_per_second);
+  EXPECT_GE(count_unaffected_players(400ms), 6);
 }
 
 TEST_F(AsyncFrames, three_frames_in_flight_keep_the_rendered_frame_rate_at_a_latency_of_40_ms) {
@@ -125,7 +125,7 @@ TEST_F(AsyncFrames, a_call_that_never_returns_ends_only_its_stream) {
     is_asynchronous = is_async;
     start_with_players(1, 8);
     next_step_times[RendererStep::frame] = 1h;
-    EXPECT_NEAR(measure_frame_rate(1s), 7 * ticks_per_second, 4);
+    EXPECT_EQ(count_unaffected_players(1s), 7);
     expect_only_one_session_to_fail("completed no frame");
     EXPECT_EQ(get_statistics().overdue_renderer_count, 1U);
   }

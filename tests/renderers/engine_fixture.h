@@ -27,7 +27,7 @@ class EngineFixture : public testing::Test, protected ForwardingGame {
 
   /// Restarts the edges, so that their first loads take load_time too.
   void start_cluster(const Scenario& scenario) {
-    cluster.emplace(scenario, static_cast<const Game&>(*this));
+    cluster.emplace(scenario, static_cast<const Game&>(*this), ClusterOptions{.history = &frame_counter_});
     for (const auto& edge : cluster->get_sites()) {
       edge->crash();
       edge->set_renderer_step_time([this](RendererStep step) { return get_step_time(step); });
@@ -54,6 +54,14 @@ class EngineFixture : public testing::Test, protected ForwardingGame {
     return static_cast<double>(cluster->get_player_counters().frame_count - frame_count) / to_seconds(duration);
   }
 
+  /// Advances time, and returns how many players have missed no refresh.
+  std::int64_t count_unaffected_players(Duration duration) {
+    frame_counter_.counts.clear();
+    cluster->advance_time(duration);
+    return std::ranges::count_if(frame_counter_.counts,
+                                 [&](const auto& entry) { return entry.second >= count_ticks(duration); });
+  }
+
   GameProfile profile = get_tiny_game().get_profile();
   bool is_asynchronous = true;
   bool is_resettable = false;
@@ -78,6 +86,21 @@ class EngineFixture : public testing::Test, protected ForwardingGame {
   mutable std::size_t in_flight_count_max = 0;
   /// The calls that renderer.h rules out.
   mutable std::set<std::string> violations;
+
+ private:
+  struct FrameCounter final : HistorySink {
+    void record_frame(std::size_t player_index, const FrameRecord& /*frame*/) override { ++counts[player_index]; }
+    void record_input(std::size_t, InputSequence, InputKind, ByteView, std::int64_t) override {}
+    void record_acknowledgement(std::size_t, InputSequence, Tick, std::int64_t) override {}
+    void record_handover(std::size_t, const HandoverRecord&) override {}
+    void record_join_refusal(std::size_t, std::int64_t) override {}
+    void record_leave(std::size_t) override {}
+
+    std::map<std::size_t, std::int64_t> counts;
+  };
+  FrameCounter frame_counter_;
+
+ protected:
   mutable std::optional<SimulatedCluster> cluster;
 
  private:

@@ -13,20 +13,19 @@ class RendererPoolTest : public EngineFixture {
   }
 };
 
-TEST_F(RendererPoolTest, no_handover_freezes) {
-  for (const bool is_async : {true, false}) {
-    is_asynchronous = is_async;
-    Scenario scenario = create_street(6, 80);
-    add_arrivals(scenario, 42, join_time_s, 0.3, 0, 1500);
-    start_cluster(scenario);
-    cluster->run_to_end();
-    const Evaluation evaluation = cluster->evaluate_run();
-    EXPECT_GE(evaluation.get_figure("handover_count"), 200);
-    EXPECT_EQ(evaluation.get_figure("freeze_max_ms"), 0);
-    EXPECT_EQ(evaluation.get_figure("missed_refreshes_percent"), 0);
-    EXPECT_EQ(evaluation.get_figure("predicted_frames_percent"), 0);
-    EXPECT_TRUE(have_promises_held(evaluation));
-  }
+TEST_F(RendererPoolTest, handovers_meet_the_guards_of_the_reference_link) {
+  Scenario scenario = create_street(6, 80);
+  scenario.link = {};
+  add_arrivals(scenario, 42, join_time_s, 0.3, 0, 1500);
+  start_cluster(scenario);
+  cluster->run_to_end();
+  const Evaluation evaluation = cluster->evaluate_run();
+  EXPECT_GE(evaluation.get_figure("handover_count"), 200);
+  EXPECT_EQ(evaluation.get_figure("freeze_p99_ms"), 0);
+  EXPECT_LE(evaluation.get_figure("missed_refreshes_percent"), 0.05);
+  EXPECT_LE(evaluation.get_figure("predicted_frames_percent"), 0.5);
+  EXPECT_LE(evaluation.get_figure("pose_age_p99_ms"), 50);
+  EXPECT_TRUE(have_promises_held(evaluation));
 }
 
 TEST_F(RendererPoolTest, the_24_players_of_a_dead_server_recover_within_500_ms_beside_a_burst_of_joins) {

@@ -293,6 +293,7 @@ std::uint32_t RendererPool::get_load_delay_ms(AttemptKind kind) const {
 
 void RendererPool::fill_statistics(EdgeStatistics& statistics) const {
   statistics.is_ready &= has_filled_reserve_;
+  statistics.is_awaiting_renderers = !has_filled_reserve_;
   statistics.renderer_failure_count += failure_count_;
   statistics.ready_renderer_count = static_cast<std::uint32_t>(ready_.size());
   statistics.loading_renderer_count = static_cast<std::uint32_t>(pending_times_.size());
