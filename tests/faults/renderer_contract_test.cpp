@@ -130,8 +130,8 @@ TEST_F(RendererContract, a_late_pose_history_does_not_follow_live_scenes) {
     const Duration end_time = cluster->get_time() + history_delay;
     int dropped_count = 0;
     cluster->set_datagram_filter([&](const RadioDatagram& datagram) {
-      const bool is_dropped =
-          datagram.direction == LinkDirection::uplink && datagram.data.size() > 400 && cluster->get_time() < end_time;
+      const bool is_dropped = parse_datagram_header(datagram.data).value().type == DatagramType::uplink &&
+                              datagram.data.size() > 400 && cluster->get_time() < end_time;
       dropped_count += is_dropped ? 1 : 0;
       return !is_dropped;
     });
