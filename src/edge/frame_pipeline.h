@@ -50,6 +50,11 @@ class FramePipeline {
     frame.role = record_.role;
     frame.is_rate_limited = record_.frame_rate_max < ticks_per_second;
     frame.is_established = frame_count_ > 0 || record_.is_recovery;
+    // The tick waits for a frame buffer, and is refused shortly before it would be skipped.
+    if (renderer_ && renderer_->are_buffers_full() && frame.deadline != never) {
+      frame.has_pose = false;
+      frame.deadline += schedule_.get_lateness_max() / 2;
+    }
     return frame;
   }
   [[nodiscard]] StreamPhase get_phase() const { return frame_count_ > 0 ? StreamPhase::rendering : preparation_phase_; }

@@ -39,10 +39,10 @@ class FrameSchedule {
   void finish_tick() { ++next_tick_; }
   /// True if the pending frame would miss its refresh.
   [[nodiscard]] bool is_too_late(TimePoint now) const;
-
- private:
   /// Returns how long after its deadline a frame may leave.
   [[nodiscard]] Duration get_lateness_max() const;
+
+ private:
   void store_request(const FrameRequest& request);
   /// Returns the request for the pending tick. If that is lost, it returns the next later one, or else the latest.
   [[nodiscard]] const FrameRequest& get_request() const;

@@ -163,6 +163,7 @@ bool RenderWorker::send_completed_frame(TimePoint now) {
     const TimePoint start_time = context_.host->read_work_clock();
     if (instances_[entry->second]->send_completed_frame(now)) {
       context_.encoding_pacer.record_encoding(context_.host->read_work_clock() - start_time);
+      queue_.set_pending_frame(entry->second, instances_[entry->second]->get_pending_frame());
     }
   }
   completions_.pop_front();

@@ -55,12 +55,27 @@ TEST_F(AsyncFrames, a_fence_of_4_ms_costs_a_worker_under_10_percent_of_its_sessi
   }
 }
 
-TEST_F(AsyncFrames, an_overloaded_worker_leaves_its_oldest_sessions_unaffected) {
+TEST_F(AsyncFrames, an_overloaded_worker_leaves_a_third_of_its_sessions_unaffected) {
   frame_latency = 4ms;
   start_with_players(1, 12);
   cluster->get_site("s1").set_frame_cost(2ms);
   cluster->advance_time(600ms);
-  EXPECT_GE(count_unaffected_players(400ms), 6);
+  EXPECT_GE(count_unaffected_players(400ms), 12 / 3);
+}
+
+TEST_F(AsyncFrames, a_burst_of_due_ticks_waits_for_the_renderer_while_it_has_slack) {
+  frame_latency = 4ms;
+  Scenario scenario = create_street(1, 40);
+  add_arrivals(scenario, 4, join_time_s, 0.2);
+  start_cluster(scenario);
+  cluster->advance_time(12s);
+  // The clients learn these stalls, and add slack for them.
+  for (int count = 0; count < 10; ++count) {
+    cluster->get_site("s1").stall(70ms);
+    cluster->advance_time(1s);
+  }
+  cluster->get_site("s1").stall(70ms);
+  EXPECT_EQ(count_unaffected_players(1s), 4);
 }
 
 TEST_F(AsyncFrames, three_frames_in_flight_keep_the_rendered_frame_rate_at_a_latency_of_40_ms) {

@@ -41,6 +41,7 @@ void InstanceRenderer::prefetch_state() const {
 void InstanceRenderer::submit_frame(TimePoint now, const Scene& scene, const FrameHeader& header, FrameNeeds needs) {
   if (!inline_renderer_) {
     context_.encoding_pacer.record_submission(now);
+    ++in_flight_count_;
     slot_->queue_frame(now, scene, header, needs);
     return;
   }
@@ -61,6 +62,7 @@ std::optional<CompletedFrame> InstanceRenderer::take_completed_frame(TimePoint n
   }
   std::optional<CompletedFrame> frame = slot_->take_completed_frame();
   if (frame) {
+    --in_flight_count_;
     record_.render_latency_ms = latency_.add_sample(now - frame->submission_time);
   }
   return frame;

@@ -26,7 +26,7 @@ class InstanceRenderer {
   }
   void prefetch_state() const;
   [[nodiscard]] bool is_inline() const { return inline_renderer_ != nullptr; }
-  /// The functions below, except take_completed_frame(), require that it has returned true.
+  /// The renderer gets no scene until it has returned true.
   [[nodiscard]] bool poll_readiness() { return inline_renderer_ ? inline_renderer_->is_ready() : try_attach_slot(); }
   /// False while the renderer is behind with its scenes.
   [[nodiscard]] bool can_advance() const { return inline_renderer_ || slot_->can_queue_scene(); }
@@ -37,6 +37,7 @@ class InstanceRenderer {
       slot_->queue_advance(scene);
     }
   }
+  [[nodiscard]] bool are_buffers_full() const { return in_flight_count_ == frames_in_flight_max; }
   /// Returns false if the renderer cannot take another live tick yet.
   [[nodiscard]] bool try_accept_tick() { return inline_renderer_ || slot_->try_accept_tick(); }
   /// take_completed_frame() returns header with the image.
@@ -51,6 +52,7 @@ class InstanceRenderer {
   std::unique_ptr<Renderer> inline_renderer_;
   RendererSlot* slot_ = nullptr;  ///< That of record_, once attached.
   LatencyMeter latency_;
+  std::uint8_t in_flight_count_ = 0;  ///< Of the frames that take_completed_frame() has yet to return.
 };
 
 }  // namespace twinrender
