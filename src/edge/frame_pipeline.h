@@ -11,6 +11,7 @@ enum class TickOutcome : std::uint8_t {
   omitted,   ///< The tick is not due, or the client expects no frame for it.
   no_frame,  ///< The instance has no state for the tick, or its renderer cannot take it.
   submitted,
+  completed,  ///< By an inline renderer. Take the frame at once.
 };
 
 /// Makes one instance's frames: it schedules ticks, builds their scenes, warms up the renderer, and encodes what that
@@ -49,6 +50,11 @@ class FramePipeline {
     frame.role = record_.role;
     frame.is_rate_limited = record_.frame_rate_max < ticks_per_second;
     frame.is_established = frame_count_ > 0 || record_.is_recovery;
+    // The tick waits for a frame buffer, and is refused shortly before it would be skipped.
+    if (renderer_ && renderer_->are_buffers_full() && frame.deadline != never) {
+      frame.has_pose = false;
+      frame.deadline += schedule_.get_lateness_max() / 2;
+    }
     return frame;
   }
   [[nodiscard]] StreamPhase get_phase() const { return frame_count_ > 0 ? StreamPhase::rendering : preparation_phase_; }
