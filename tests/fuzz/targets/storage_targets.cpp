@@ -33,10 +33,6 @@ class ParsingStateMachine final : public ReplicatedStateMachine, public PeerSend
     return snapshot.size() + entries.size();
   }
   [[nodiscard]] LogPosition get_latest_edge_position() const override { return {}; }
-  [[nodiscard]] std::optional<LogPosition> find_acknowledged_position(
-      TimePoint /*start_time*/, std::span<const BootId> /*lease_holder_ids*/) const override {
-    return std::nullopt;
-  }
   void send_to_peer(const Member& /*peer*/, Bytes /*message*/) override {}
 
  private:
