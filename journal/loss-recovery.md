@@ -134,6 +134,10 @@ Simulated, five seeds of 400 players whose site is killed; the counts are player
 | Urgent requests every 10 ms once overdue; extra probes after an unanswered request, or if the source's stream was lossy; a site that did not answer is excluded for 150 ms, not 500 ms | 0 | 0 | 13 |
 | **Also 8 ms between those probes if the stream was lossy** | 0 | 0 | 3 |
 
+The test of this demanded no late recovery among 40 players of one seed, which the last row's rate misses in 6% of seeds. A change of the
+logic tier's timing made that seed fail, with 2.2 s; seeds 2 to 40 had none among 1,560. It now allows 2 among the 400 players of seeds 1 to 10,
+which detects a rate of 1.6% where the former detected 7%.
+
 The parts of the second row were not measured singly. An unanswered request alone keeps 25 ms, because an overloaded site
 also leaves requests unanswered.
 

@@ -156,7 +156,8 @@ std::size_t RandomFaults::get_spare_voter_count() const {
 
 bool RandomFaults::try_reserve_data_loss(SimulatedLogicNode& node) {
   const std::size_t weight = has_voter(cluster_.get_members(), node.get_id()) ? 1 : 0;
-  if (data_loss_count_ + weight > get_data_loss_count_max() || node.get_disk_contents() == DiskContents::foreign) {
+  if (data_loss_count_ + weight > get_data_loss_count_max() || is_log_protected_ ||
+      node.get_disk_contents() == DiskContents::foreign) {
     return false;
   }
   crash_logic_node(node);

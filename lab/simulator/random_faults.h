@@ -122,6 +122,8 @@ class RandomFaults {
   /// The last tick before the last restore of a cold copy. The checkers need disjoint ranges of rolled-back ticks.
   Tick abandoned_tick_ = 0;
   bool is_procedure_running_ = false;
+  /// After a recovery, a learner may hold the only copy of the log.
+  bool is_log_protected_ = false;
   bool is_replica_diverging_ = false;
 };
 

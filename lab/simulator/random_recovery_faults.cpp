@@ -20,12 +20,16 @@ void RandomFaults::protect_recovered_log() {
   // A disk of the old incarnation is refused like a foreign one.
   disk_copies_.clear();
   data_loss_count_ += get_data_loss_count_max();
+  is_log_protected_ = true;
   const auto is_caught_up = [this](const Member& voter) {
     return cluster_.get_logic_nodes()[voter.id - 1]->get_status().is_caught_up;
   };
   cluster_.schedule_when(
       [this, is_caught_up] { return std::ranges::all_of(get_voters(cluster_.get_members()), is_caught_up); },
-      [this] { data_loss_count_ -= get_data_loss_count_max(); });
+      [this] {
+        data_loss_count_ -= get_data_loss_count_max();
+        is_log_protected_ = false;
+      });
 }
 
 void RandomFaults::restore_cold_copy() {

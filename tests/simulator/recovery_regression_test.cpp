@@ -69,15 +69,21 @@ TEST(Recovery, slower_replacement_costs_no_refresh_if_the_lagging_source_catches
   EXPECT_EQ(cluster.get_player_counters().missed_refresh_count, 0);
 }
 
-TEST(Recovery, succeeds_in_time_on_a_link_that_loses_most_datagrams) {
-  Scenario scenario = create_street(3, 8);
-  add_players(scenario, 40, 0, 0);
-  scenario.link_events = {{.start_s = 1.5, .end_s = 6, .overrides = {{&LinkParameters::loss_percent, 60}}}};
-  SimulatedCluster cluster(scenario, get_tiny_game());
-  cluster.advance_time(2s);
-  cluster.get_site("s1").crash();
-  cluster.run_to_end();
-  EXPECT_EQ(cluster.evaluate_run().violations.get_entry(Promise::recovery).count, 0);
+/// About one recovery in 1,000 is late by chance. See journal/loss-recovery.md.
+TEST(Recovery, succeeds_in_time_for_99_5_percent_on_a_link_that_loses_most_datagrams) {
+  std::uint64_t late_count = 0;
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Scenario scenario = create_street(3, 8);
+    scenario.seed = seed;
+    add_players(scenario, 40, 0, 0);
+    scenario.link_events = {{.start_s = 1.5, .end_s = 6, .overrides = {{&LinkParameters::loss_percent, 60}}}};
+    SimulatedCluster cluster(scenario, get_tiny_game());
+    cluster.advance_time(2s);
+    cluster.get_site("s1").crash();
+    cluster.run_to_end();
+    late_count += cluster.evaluate_run().violations.get_entry(Promise::recovery).count;
+  }
+  EXPECT_LE(late_count, 2);
 }
 
 TEST(Recovery, twin_whose_release_is_lost_frees_its_session_within_a_second) {
