@@ -62,6 +62,25 @@ level. No limit was changed for this experiment.
 In the simulator at 256x144 px with 8 particles, the overlap took 55 frames with or without particles, for both `inter` and H.264.
 The flicker was 0.26 and 0.21 outside the masks, and 51 and 43 in the whole frame, where a white particle jumps.
 
+## Coarse H.264 streams
+
+On limited links, the first version cancelled most handovers with `flicker_max`. I suspected the larger signatures, but an empty
+mask, which has the same size, cancelled none. The cause was the lossy blend's headroom rule: a white particle forbade large offsets
+within five blocks. A masked block now needs no headroom, since an effect that enters a block hides the loss of its offset. To measure
+flicker accordingly, the client needs the mask of every frame, so an edge adds the mask alone to the unsigned frames of an overlap and
+to the 40 ticks after it.
+
+Simulated, with six riders and 8 white particles of 1/32 of the width. Each cell has completed / cancelled handovers, the median
+overlap in ms, and the flicker p99:
+
+| Frame and link | No particles or mask | Empty mask | Particles, first version | Particles, seeds 1 and 2 |
+| --- | --- | --- | --- | --- |
+| 640x360, 1.5 Mbit/s | 6 / 0, 816, 0.55 | 6 / 0, 1,219, 0.56 | 1 / 5, 2,614, 1.64 | 5 / 1, 1,453, 0.55 and 4 / 2, 1,271, 0.70 |
+| 640x360, 4 Mbit/s | 6 / 0, 588, 0.54 | 6 / 0, 597, 0.52 | 6 / 0, 652, 0.73 | 6 / 0, 630, 0.60 and 6 / 0, 570, 0.47 |
+| 1280x720, 10 Mbit/s | 6 / 0, 619, 0.72 | 6 / 0, 750, 0.76 | 5 / 1, 2,019, 0.89 | 6 / 0, 736, 0.52 and 6 / 0, 771, 0.72 |
+
+The three remaining cancellations are also `flicker_max`, and were not traced.
+
 ## Locating a failure
 
 A folded value does not say which of its cells differs. The client chooses the one whose decoded pictures differ most in the same

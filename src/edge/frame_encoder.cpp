@@ -1,5 +1,6 @@
 #include "edge/frame_encoder.h"
 
+#include "imaging/transition.h"
 #include "protocol/errors.h"
 #include "protocol/pixel_checksum.h"
 #include "video/frame_signature.h"
@@ -17,12 +18,14 @@ void FrameEncoder::handle_update(const StreamUpdate& update) {
   is_loss_expected_ = update.parity_count > 0;
   requested_tick_ = std::max(requested_tick_, update.request.tick);
   signature_percent_ = update.signature_percent;
+  signed_tick_ = signature_percent_ > 0 ? requested_tick_ : signed_tick_;
   has_client_surfaces_ = update.has_surfaces;
   handle_feedback(update.feedback);
 }
 
 FrameNeeds FrameEncoder::get_frame_needs(Tick tick) const {
-  const bool is_compared = has_signature(tick, signature_percent_);
+  const bool is_compared = has_signature(tick, signature_percent_) ||
+                           (needs_blend_masks_ && tick <= signed_tick_ + transition_tick_count_max);
   return {.has_pixels = is_compared || should_send_checksum_ || !context_.codec->can_encode_surfaces(),
           .is_compared = is_compared};
 }
@@ -37,8 +40,9 @@ MutableByteView FrameEncoder::encode_payload(FrameHeader header, const StreamSta
   if (frame.is_compared) {
     const FrameFormat& format = context_.game.get_profile().frame_format;
     const CosmeticMask mask = CosmeticMask::create_from_pixels(format, frame.cosmetic_mask);
-    signature = is_lossless && !has_client_surfaces_ ? encode_mask_signature(mask)
-                                                     : compute_signature(format, frame.pixels, mask);
+    const bool is_signed = (!is_lossless || has_client_surfaces_) && has_signature(header.tick, signature_percent_);
+    signature = is_signed ? compute_signature(format, frame.pixels, mask) : encode_mask_signature(mask);
+    needs_blend_masks_ = mask.is_supplied() && !is_lossless && !has_client_surfaces_;
   }
   // A blackout drops updates and frames alike, and waiting for the client to report the loss would take a round trip.
   // On a clean link, one absent update is more likely late, and an older reference enlarges the frame.

@@ -30,6 +30,9 @@ class FrameEncoder {
   EncoderControl control_;
   Tick requested_tick_ = 0;
   std::uint8_t signature_percent_ = 0;
+  Tick signed_tick_ = 0;  ///< The last one that was requested in an overlap.
+  /// Once the renderer has supplied a mask to a lossy stream, every frame of an overlap and of its blend has one.
+  bool needs_blend_masks_ = false;
   /// An update has been missed since the last frame.
   bool has_missed_update_ = false;
   bool is_loss_expected_ = false;

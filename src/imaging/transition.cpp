@@ -36,6 +36,29 @@ std::vector<float> subtract_means(std::vector<float> minuend, const std::vector<
   return minuend;
 }
 
+/// Returns no values unless mask is supplied.
+std::vector<bool> find_masked_blocks(const FrameFormat& format, const CosmeticMask& mask) {
+  std::vector<bool> is_masked(mask.is_supplied() ? format.get_luma_size() / (block_size * block_size) : 0);
+  for (std::size_t index = 0; index < is_masked.size(); ++index) {
+    is_masked[index] = mask.intersects_region(get_block_region(format, block_size, index));
+  }
+  return is_masked;
+}
+
+bool is_block_masked(const std::vector<bool>& is_masked, std::size_t block_index) {
+  return !is_masked.empty() && is_masked[block_index];
+}
+
+Bytes clear_masked_blocks(const FrameFormat& format, const std::vector<bool>& is_masked, Bytes plane) {
+  for (std::size_t index = 0; index < is_masked.size(); ++index) {
+    const FrameRegion block = get_block_region(format, block_size, index);
+    for (std::size_t row = block.top; is_masked[index] && row < block.top + block_size; ++row) {
+      std::fill_n(&plane[row * format.width + block.left], block_size, 0);
+    }
+  }
+  return plane;
+}
+
 /// Returns the mean opacity from 0 to 1, but never 0.
 float compute_coverage(ByteView alpha) {
   const std::uint64_t sum = std::accumulate(alpha.begin(), alpha.end(), std::uint64_t{1});
@@ -60,19 +83,21 @@ float get_headroom(const std::vector<float>& means, std::size_t column_count, st
 }  // namespace
 
 Transition::Transition(const FrameFormat& format, ByteView source, ByteView twin, bool should_blend,
-                       float block_offset_max, std::span<const ByteView> later_frames, std::size_t motion_radius,
+                       float block_offset_max, std::span<const LaterFrame> later_frames, std::size_t motion_radius,
                        const CosmeticMask& mask)
     : format_(format), blend_tick_count_(should_blend ? blend_tick_count : 0) {
   const ByteView alpha = get_alpha_plane(format, twin);
+  const BlockMeans twin_means = compute_block_means(format, twin, alpha);
+  pair_residual_ = {subtract_means(compute_block_means(format, source, alpha), twin_means),
+                    find_masked_blocks(format, mask)};
   if (mask.is_supplied()) {
-    fit_correction(source, twin, exclude_masked_blocks(mask, twin));
-    frame_area_.coverage = compute_coverage(alpha);
+    fit_correction(source, twin,
+                   clear_masked_blocks(format, pair_residual_.is_masked, mask.compute_visible_opacity(twin)));
+    frame_coverage_ = compute_coverage(alpha);
   } else {
     fit_correction(source, twin, alpha);
-    frame_area_ = unmasked_area_;
+    frame_coverage_ = coverage_;
   }
-  const BlockMeans twin_means = compute_block_means(format, twin, alpha);
-  pair_residual_ = subtract_means(compute_block_means(format, source, alpha), twin_means);
   residuals_.fill(pair_residual_);
 
   if (block_offset_max > 0) {
@@ -87,41 +112,35 @@ Transition::Transition(const FrameFormat& format, float luma_offset)
     : format_(format),
       blend_tick_count_(blend_tick_count),
       offset_(luma_offset),
-      pair_residual_(format.get_luma_size() / (block_size * block_size), luma_offset),
-      pair_correction_(pair_residual_) {
+      pair_residual_{BlockMeans(format.get_luma_size() / (block_size * block_size), luma_offset)},
+      pair_correction_(pair_residual_.means) {
   residuals_.fill(pair_residual_);
 }
 
-Bytes Transition::exclude_masked_blocks(const CosmeticMask& mask, ByteView twin) {
-  std::vector<bool>& is_excluded = unmasked_area_.is_excluded;
-  for (std::size_t index = 0; index < format_.get_luma_size() / (block_size * block_size); ++index) {
-    is_excluded.push_back(mask.intersects_region(get_block_region(format_, block_size, index)));
-  }
-  Bytes weights = mask.compute_visible_opacity(twin);
-  for (std::size_t index = 0; index < is_excluded.size(); ++index) {
-    const FrameRegion block = get_block_region(format_, block_size, index);
-    for (std::size_t row = block.top; is_excluded[index] && row < block.top + block_size; ++row) {
-      std::fill_n(&weights[row * format_.width + block.left], block_size, 0);
-    }
-  }
-  return weights;
-}
-
-void Transition::choose_block_offsets(ByteView twin, std::span<const ByteView> later_frames, float block_offset_max,
+void Transition::choose_block_offsets(ByteView twin, std::span<const LaterFrame> later_frames, float block_offset_max,
                                       std::size_t motion_radius) {
   // The offsets replace the fit, whose gain would flicker in the blocks that a bright object enters.
   gain_ = offset_ = 0;
-  block_offsets_ = pair_residual_;
-  BlockMeans minima = compute_block_means(format_, twin, {});
-  BlockMeans maxima = minima;
-  for (const ByteView frame : later_frames) {
+  block_offsets_ = pair_residual_.means;
+  BlockMeans minima(block_offsets_.size(), white);
+  BlockMeans maxima(block_offsets_.size(), 0);
+  // An effect that enters a block hides the loss of its offset, so it needs no headroom.
+  const auto add_frame = [&](ByteView frame, const std::vector<bool>& is_masked) {
     const BlockMeans means = compute_block_means(format_, frame, {});
-    std::ranges::transform(minima, means, minima.begin(), std::ranges::min);
-    std::ranges::transform(maxima, means, maxima.begin(), std::ranges::max);
+    for (std::size_t index = 0; index < means.size(); ++index) {
+      if (!is_block_masked(is_masked, index)) {
+        minima[index] = std::min(minima[index], means[index]);
+        maxima[index] = std::max(maxima[index], means[index]);
+      }
+    }
+  };
+  add_frame(twin, pair_residual_.is_masked);
+  for (const LaterFrame& frame : later_frames) {
+    add_frame(frame.pixels, find_masked_blocks(format_, frame.mask));
   }
   for (std::size_t index = 0; index < block_offsets_.size(); ++index) {
     float& offset = block_offsets_[index];
-    offset = unmasked_area_.contains_block(index) ? offset : 0;
+    offset = is_block_masked(pair_residual_.is_masked, index) ? 0 : offset;
     const auto get_headroom_within = [&](std::size_t radius) {
       return get_headroom(offset > 0 ? maxima : minima, format_.width / block_size, index, radius, offset > 0);
     };
@@ -144,7 +163,7 @@ void Transition::fit_correction(ByteView source, ByteView twin, ByteView weights
   // A flat frame determines no gain. The clamp keeps blend() within 32 bits for unrelated frames.
   gain_ = variance < 1 ? 0 : std::clamp((product_sum / count - twin_mean * residual_mean) / variance, -1.0, 1.0);
   offset_ = residual_mean - gain_ * twin_mean;
-  unmasked_area_.coverage = count / (opaque * format_.get_luma_size());
+  coverage_ = count / (opaque * format_.get_luma_size());
 }
 
 /// Without the ordered dither, every pixel would step by one level on the same tick.
@@ -188,22 +207,23 @@ LumaCorrection Transition::get_luma_correction(Tick ticks_after) const {
   return {1 + weight * gain_, weight * offset_};
 }
 
-LocatedScore Transition::measure_flicker(const MeasuredArea& area, const BlockMeans& earlier,
-                                         const BlockMeans& later) const {
+LocatedScore Transition::measure_flicker(const Residual& earlier, const Residual& later, bool is_whole_frame) const {
   float change_max = 0;
   std::size_t worst_index = 0;
   float change_sum = 0;
-  for (std::size_t index = 0; index < later.size(); ++index) {
-    const float change = area.contains_block(index) ? later[index] - earlier[index] : 0;
+  for (std::size_t index = 0; index < later.means.size(); ++index) {
+    const bool is_masked = is_block_masked(earlier.is_masked, index) || is_block_masked(later.is_masked, index);
+    const float change = is_masked && !is_whole_frame ? 0 : later.means[index] - earlier.means[index];
     if (std::abs(change) > change_max) {
       change_max = std::abs(change);
       worst_index = index;
     }
     change_sum += change;
   }
-  return select_greater(
-      {change_max / block_flicker_limit, get_block_region(format_, block_size, worst_index)},
-      {std::abs(change_sum) / (later.size() * area.coverage) / frame_flicker_limit, get_frame_region(format_)});
+  return select_greater({change_max / block_flicker_limit, get_block_region(format_, block_size, worst_index)},
+                        {std::abs(change_sum) / (later.means.size() * (is_whole_frame ? frame_coverage_ : coverage_)) /
+                             frame_flicker_limit,
+                         get_frame_region(format_)});
 }
 
 LocatedScore Transition::locate_predicted_flicker() const {
@@ -212,30 +232,30 @@ LocatedScore Transition::locate_predicted_flicker() const {
     for (std::size_t index = 0; index < residual.size(); ++index) {
       residual[index] *= get_weight(ticks_after, block_offsets_.empty() ? 0 : block_offsets_[index]);
     }
-    return residual;
+    return Residual{std::move(residual), pair_residual_.is_masked};
   };
   // The decay is linear, so the maximum lies in the first or last window that spans the switch, or in any later one.
-  return std::ranges::max(
-      {measure_flicker(unmasked_area_, pair_residual_, predict_residual(1)),
-       measure_flicker(unmasked_area_, pair_residual_, predict_residual(flicker_window_tick_count)),
-       measure_flicker(unmasked_area_, predict_residual(1), predict_residual(1 + flicker_window_tick_count))},
-      {}, &LocatedScore::value);
+  return std::ranges::max({measure_flicker(pair_residual_, predict_residual(1)),
+                           measure_flicker(pair_residual_, predict_residual(flicker_window_tick_count)),
+                           measure_flicker(predict_residual(1), predict_residual(1 + flicker_window_tick_count))},
+                          {}, &LocatedScore::value);
 }
 
-void Transition::apply(Tick ticks_after, MutableByteView frame) {
+void Transition::apply(Tick ticks_after, MutableByteView frame, const CosmeticMask& mask) {
   const ByteView alpha = get_alpha_plane(format_, frame);
   const BlockMeans twin_means = compute_block_means(format_, frame, alpha);
   blend(ticks_after, frame);
-  BlockMeans residual = subtract_means(compute_block_means(format_, frame, alpha), twin_means);
+  Residual residual{subtract_means(compute_block_means(format_, frame, alpha), twin_means),
+                    find_masked_blocks(format_, mask)};
 
   // The previous frame stayed on the display during skipped ticks.
   const Tick last_skipped_tick = std::min(ticks_after - 1, last_ticks_after_ + flicker_window_tick_count);
   for (Tick tick = last_ticks_after_ + 1; tick <= last_skipped_tick; ++tick) {
     residuals_[tick % residuals_.size()] = residuals_[(tick - 1) % residuals_.size()];
   }
-  BlockMeans& oldest = residuals_[ticks_after % residuals_.size()];
-  flicker_ = std::max(flicker_, measure_flicker(unmasked_area_, oldest, residual).value);
-  frame_flicker_ = std::max(frame_flicker_, measure_flicker(frame_area_, oldest, residual).value);
+  Residual& oldest = residuals_[ticks_after % residuals_.size()];
+  flicker_ = std::max(flicker_, measure_flicker(oldest, residual).value);
+  frame_flicker_ = std::max(frame_flicker_, measure_flicker(oldest, residual, true).value);
   oldest = std::move(residual);
   last_ticks_after_ = ticks_after;
   is_finished_ = is_final_tick(ticks_after);

@@ -14,11 +14,19 @@ inline constexpr float lossy_block_offset_max = 20;
 inline constexpr float lossy_predicted_flicker_max = 0.8F;
 /// In 8x8 px blocks, how far a white or black object is assumed to move during a blend.
 inline constexpr std::size_t motion_radius_max = 5;
+/// No blend lasts longer, since its offsets belong to the scene at the switch.
+inline constexpr api::Tick transition_tick_count_max = 40;
 
 /// The displayed luma is gain * luma + offset, in 8-bit levels.
 struct LumaCorrection {
   float gain = 1;
   float offset = 0;
+};
+
+/// A decoded frame of the twin that follows the pair.
+struct LaterFrame {
+  ByteView pixels;
+  CosmeticMask mask;
 };
 
 /// The display of the ticks after a switch. It decays a fitted gain and offset and measures the flicker shown.
@@ -28,9 +36,10 @@ class Transition {
   /// the switch is a hard cut, which is only measured. With a block_offset_max above 0, the blend instead decays the
   /// difference of each 8x8 px block, up to that many levels, and takes longer for a large one. No offset exceeds
   /// what later_frames, the twin's decoded frames after the pair, can display, or a share of what the blocks within
-  /// motion_radius can. The blocks that intersect mask get no offset, and count only in get_frame_flicker().
+  /// motion_radius can. The blocks that intersect mask get no offset. A frame's masked blocks limit no offset, and
+  /// count only in get_frame_flicker().
   Transition(const FrameFormat& format, ByteView source, ByteView twin, bool should_blend, float block_offset_max = 0,
-             std::span<const ByteView> later_frames = {}, std::size_t motion_radius = motion_radius_max,
+             std::span<const LaterFrame> later_frames = {}, std::size_t motion_radius = motion_radius_max,
              const CosmeticMask& mask = {});
   /// For a client without pixels. It decays luma_offset, the source's mean luma minus the twin's.
   Transition(const FrameFormat& format, float luma_offset);
@@ -41,7 +50,7 @@ class Transition {
   /// Returns the part of blend() that is common to all blocks.
   [[nodiscard]] LumaCorrection get_luma_correction(api::Tick ticks_after) const;
   /// Turns the twin's frame, ticks_after >= 1 ticks after the pair, into the displayed frame.
-  void apply(api::Tick ticks_after, MutableByteView frame);
+  void apply(api::Tick ticks_after, MutableByteView frame, const CosmeticMask& mask = {});
   /// The same without measuring flicker. It may run during apply() on another thread.
   void blend(api::Tick ticks_after, MutableByteView frame) const;
   /// Returns the least ticks_after whose frame is displayed unchanged, which ends the transition.
@@ -57,40 +66,36 @@ class Transition {
   /// One value per 8x8 px block, in luma levels, weighted by opacity.
   using BlockMeans = std::vector<float>;
 
-  /// The blocks in which flicker is measured.
-  struct MeasuredArea {
-    std::vector<bool> is_excluded;  ///< Empty for none.
-    /// The sum of its pixels' opacity in the twin's frame of the pair, divided by that of an opaque frame.
-    float coverage = 1;
-
-    [[nodiscard]] bool contains_block(std::size_t index) const { return is_excluded.empty() || !is_excluded[index]; }
+  /// Displayed luma minus twin luma.
+  struct Residual {
+    BlockMeans means;
+    std::vector<bool> is_masked;  ///< Empty for no block.
   };
 
   /// Flicker is the change of displayed luma minus twin luma within this many ticks.
   static constexpr api::Tick flicker_window_tick_count = 3;
 
-  void choose_block_offsets(ByteView twin, std::span<const ByteView> later_frames, float block_offset_max,
+  void choose_block_offsets(ByteView twin, std::span<const LaterFrame> later_frames, float block_offset_max,
                             std::size_t motion_radius);
-  /// Returns the weight of each pixel in fit_correction().
-  [[nodiscard]] Bytes exclude_masked_blocks(const CosmeticMask& mask, ByteView twin);
   void fit_correction(ByteView source, ByteView twin, ByteView weights);
   /// Returns the remaining share of the fit, or of block_offset.
   [[nodiscard]] float get_weight(api::Tick ticks_after, float block_offset = 0) const;
-  [[nodiscard]] LocatedScore measure_flicker(const MeasuredArea& area, const BlockMeans& earlier,
-                                             const BlockMeans& later) const;
+  [[nodiscard]] LocatedScore measure_flicker(const Residual& earlier, const Residual& later,
+                                             bool is_whole_frame = false) const;
 
   FrameFormat format_;
   api::Tick blend_tick_count_;
   api::Tick tail_tick_count_ = 0;  ///< Of the largest block offset's decay.
   float gain_ = 0;
   float offset_ = 0;
-  MeasuredArea unmasked_area_;
-  MeasuredArea frame_area_;
+  /// The mean opacity of the twin's frame of the pair, with its masked blocks as transparent and as they are.
+  float coverage_ = 1;
+  float frame_coverage_ = 1;
   BlockMeans block_offsets_;  ///< May be empty.
-  BlockMeans pair_residual_;
+  Residual pair_residual_;
   BlockMeans pair_correction_;
-  /// Displayed luma minus twin luma at the most recent ticks, indexed by ticks_after modulo the size.
-  std::array<BlockMeans, flicker_window_tick_count> residuals_;
+  /// Those of the most recent ticks, indexed by ticks_after modulo the size.
+  std::array<Residual, flicker_window_tick_count> residuals_;
   api::Tick last_ticks_after_ = 0;
   float flicker_ = 0;
   float frame_flicker_ = 0;

@@ -106,14 +106,13 @@ Bytes encode_mask_signature(const CosmeticMask& mask) {
                             : Bytes{};
 }
 
-CosmeticMask read_masks(const FrameFormat& format, ByteView source, ByteView twin) {
-  CosmeticMask mask;
-  for (const ByteView signature : {source, twin}) {
-    for (const SignatureKind kind : {SignatureKind::mask, SignatureKind::mask_and_cells}) {
-      mask.add_mask(get_mask(format, decompress_content(format, signature, kind)));
-    }
-  }
-  return mask;
+bool describes_pixels(ByteView signature) {
+  return !signature.empty() && !has_kind(signature, SignatureKind::mask);
+}
+
+CosmeticMask read_mask(const FrameFormat& format, ByteView signature) {
+  const SignatureKind kind = describes_pixels(signature) ? SignatureKind::mask_and_cells : SignatureKind::mask;
+  return get_mask(format, decompress_content(format, signature, kind));
 }
 
 SignatureScores compare_signatures(const FrameFormat& format, ByteView source, ByteView twin,

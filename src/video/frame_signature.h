@@ -41,11 +41,13 @@ struct DecodedPair {
 /// Bounds every result of compute_signature() and encode_mask_signature().
 [[nodiscard]] std::size_t get_signature_size_max(const FrameFormat& format);
 [[nodiscard]] Bytes compute_signature(const FrameFormat& format, ByteView frame, const CosmeticMask& mask = {});
-/// Returns a signature that holds only mask, for a client that compares pixels. It is empty unless mask is supplied.
+/// Returns a signature that holds only mask, for a frame whose pixels need none. It is empty unless mask is supplied.
 [[nodiscard]] Bytes encode_mask_signature(const CosmeticMask& mask);
-/// Returns the union of the masks in two signatures. A malformed signature masks nothing.
-[[nodiscard]] CosmeticMask read_masks(const FrameFormat& format, ByteView source, ByteView twin);
-/// Compares the frames outside read_masks(). Every score is infinite unless both signatures are well-formed results of
+/// False for no signature, or one of encode_mask_signature().
+[[nodiscard]] bool describes_pixels(ByteView signature);
+/// A malformed signature masks nothing.
+[[nodiscard]] CosmeticMask read_mask(const FrameFormat& format, ByteView signature);
+/// Compares the frames outside both masks. Every score is infinite unless both signatures are well-formed results of
 /// compute_signature(), either both with a mask or both without. In the second case, only pictures can locate a
 /// difference of luma or chroma, whose region is otherwise the whole frame.
 [[nodiscard]] SignatureScores compare_signatures(const FrameFormat& format, ByteView source, ByteView twin,

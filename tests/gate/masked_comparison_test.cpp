@@ -144,7 +144,7 @@ TEST(MaskedSignature, of_incompressible_cells_stays_within_its_bound) {
     const Bytes signature = compute_signature(format, frame, mask);
     EXPECT_LE(signature.size(), get_signature_size_max(format));
     EXPECT_TRUE(compare_signatures(format, signature, signature).meets_thresholds({})) << format.width;
-    EXPECT_THAT(read_masks(format, {}, encode_mask_signature(mask)).get_cells(),
+    EXPECT_THAT(read_mask(format, encode_mask_signature(mask)).get_cells(),
                 testing::ElementsAreArray(mask.get_cells()));
     EXPECT_FALSE(compare_signatures(format, signature, compute_signature(format, frame)).meets_thresholds({}));
   }
@@ -166,6 +166,29 @@ TEST(MaskedTransition, reports_the_flicker_of_the_whole_frame_too) {
     EXPECT_NEAR(transition.get_flicker(), 3.0 / 17, 1.0 / 16);
     EXPECT_NEAR(transition.get_frame_flicker(), 20, 0.5);
   }
+}
+
+TEST(MaskedTransition, a_masked_white_effect_limits_no_offset_and_counts_only_in_the_whole_frame) {
+  const Bytes background(opaque_format.get_frame_size(), 100);
+  const FrameRegion coding_error{32, 16, 8, 8};
+  const FrameRegion effect{16, 16, 8, 8};
+  const auto create_cosmetic_mask = [](const FrameRegion& region) {
+    return CosmeticMask::create_from_pixels(opaque_format, create_mask(opaque_format, region));
+  };
+  const Bytes twin = add_patch(opaque_format, background, effect, 155);
+  const Bytes source = add_patch(opaque_format, twin, coding_error, 12);
+  const Bytes next_frame = add_patch(opaque_format, background, coding_error, 155);
+  const std::array later_frames{LaterFrame{next_frame, create_cosmetic_mask(coding_error)}};
+  EXPECT_GT(Transition(opaque_format, source, twin, true, lossy_block_offset_max).predict_flicker(), 1);
+  Transition transition(opaque_format, source, twin, true, lossy_block_offset_max, later_frames, motion_radius_max,
+                        create_cosmetic_mask(effect));
+  EXPECT_LE(transition.predict_flicker(), lossy_predicted_flicker_max);
+  for (Tick ticks_after = 1; !transition.is_finished(); ++ticks_after) {
+    Bytes frame = ticks_after == 1 ? next_frame : background;
+    transition.apply(ticks_after, frame, ticks_after == 1 ? later_frames[0].mask : create_cosmetic_mask({}));
+  }
+  EXPECT_LE(transition.get_flicker(), 1);
+  EXPECT_NEAR(transition.get_frame_flicker(), 4, 0.1);
 }
 
 TEST(SignaturesAlone, give_the_application_a_decaying_luma_offset) {

@@ -81,8 +81,11 @@ TEST_P(ParticleHandoverTest, completes_with_a_mask_that_only_overlaps_request) {
   expect_handovers_without_freeze(evaluation, 2);
   EXPECT_LE(evaluation.get_figure("flicker_p99").value(), 1);
   EXPECT_GT(evaluation.get_figure("frame_flicker_p99").value(), 10);
-  // Both streams of both players write masks, only for frames that both render.
-  EXPECT_LE(game.mask_count, 4 * evaluation.get_figure("extra_frames_p99").value());
+  // Both streams of both players write masks, only for frames that both render and for a lossy blend.
+  const double blend_mask_count =
+      static_cast<double>(game.mask_count) - 4 * evaluation.get_figure("extra_frames_p99").value();
+  EXPECT_LE(blend_mask_count, 2 * transition_tick_count_max);
+  EXPECT_EQ(blend_mask_count > 0, scenario.codec_name == "h264");
   EXPECT_LT(game.mask_count, game.frame_count / 4);
 }
 

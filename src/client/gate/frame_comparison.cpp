@@ -24,12 +24,13 @@ ComparisonResult compare_pair(const ComparisonSettings& settings, const DecodedF
     return result;
   }
   const auto* signature_thresholds = std::get_if<SignatureThresholds>(&settings.thresholds);
-  if (signature_thresholds != nullptr && (source.signature.empty() || twin.signature.empty())) {
+  if (signature_thresholds != nullptr && !(describes_pixels(source.signature) && describes_pixels(twin.signature))) {
     result.is_inconclusive = true;
     return result;
   }
   const bool has_pixels = !source.pixels.empty() && !twin.pixels.empty();
-  const CosmeticMask mask = read_masks(settings.format, source.signature, twin.signature);
+  CosmeticMask mask = read_mask(settings.format, source.signature);
+  mask.add_mask(read_mask(settings.format, twin.signature));
   float luma_offset = 0;
   if (signature_thresholds == nullptr) {
     result.scores = compare_frames(settings.format, source.pixels, twin.pixels, mask);
@@ -54,9 +55,9 @@ ComparisonResult compare_pair(const ComparisonSettings& settings, const DecodedF
   }
 
   const bool is_lossy = signature_thresholds != nullptr;
-  std::vector<ByteView> later_pixels;
+  std::vector<LaterFrame> later_pixels;
   for (const DecodedFramePointer& frame : later_frames) {
-    later_pixels.emplace_back(frame->pixels);
+    later_pixels.push_back({frame->pixels, read_mask(settings.format, frame->signature)});
   }
   Transition transition =
       has_pixels ? Transition(settings.format, source.pixels, twin.pixels, true, is_lossy ? lossy_block_offset_max : 0,

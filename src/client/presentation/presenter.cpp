@@ -13,9 +13,8 @@ constexpr Duration correction_guard_time = get_tick_duration(3);
 /// Covers the variation of two decodes, and a comparison between them.
 constexpr Duration decode_margin = tick_period / 2;
 /// A blend advances by at most this many ticks per frame, or the frame after a gap would show its decay at once.
+/// transition_tick_count_max takes precedence.
 constexpr TickCount blend_step_max = 2;
-/// Takes precedence over blend_step_max, since the blend's offsets belong to the scene at the switch.
-constexpr TickCount blend_tick_count_max = 40;
 
 }  // namespace
 
@@ -142,7 +141,8 @@ void Presenter::measure_blended_frame(const UnlockedRunner& run_unlocked) {
   // The blend is repeated on a copy, since the displayed pixels belong to the application.
   run_unlocked([&] {
     AlignedBytes pixels = blended.frame->pixels;
-    blended.transition->transition.apply(blended.ticks_after, pixels);
+    blended.transition->transition.apply(blended.ticks_after, pixels,
+                                         read_mask(context_.settings.frame_format, blended.frame->signature));
   });
   const Transition& transition = blended.transition->transition;
   attempts_.record_flicker(transition.get_flicker(), transition.get_frame_flicker());
@@ -157,7 +157,9 @@ void Presenter::compare_pending_pair(const UnlockedRunner& run_unlocked) {
   if (find_gate() == nullptr) {
     return;
   }
-  context_.rate.record_signature_size(pair.twin->signature.size());
+  if (describes_pixels(pair.twin->signature)) {
+    context_.rate.record_signature_size(pair.twin->signature.size());
+  }
   const ClientTuning& tuning = context_.settings.tuning;
   ComparisonSettings settings{context_.settings.frame_format, tuning.thresholds, find_gate()->get_motion_radius()};
   if (context_.decoders.get_properties().needs_signatures()) {
@@ -233,9 +235,9 @@ DecodedFramePointer Presenter::try_switch(TimePoint now, TimePoint display_time,
   }
   std::optional<Transition> transition =
       has_passed_gate ? gate.take_transition() : create_hard_cut(source_frame, frame->pixels);
-  transition_ = transition ? std::make_shared<SwitchTransition>(
-                                 SwitchTransition{std::move(*transition), frame->header.tick - 1,
-                                                  frame->header.tick + blend_tick_count_max, gate.get_match_count()})
+  transition_ = transition ? std::make_shared<SwitchTransition>(SwitchTransition{
+                                 std::move(*transition), frame->header.tick - 1,
+                                 frame->header.tick + transition_tick_count_max, gate.get_match_count()})
                            : nullptr;
   attempts_.switch_to_twin(now, display_time, has_passed_gate);
   return frame;

@@ -44,7 +44,7 @@ class RateController {
   [[nodiscard]] const ByteBudget& get_budget() const { return budget_; }
   /// The size of a signature with a mask depends on the scene.
   void record_signature_size(std::size_t size) {
-    signature_size_ = signature_size_ > 0 && size > 0 ? static_cast<double>(size) : signature_size_;
+    signature_size_ = signature_size_ > 0 ? static_cast<double>(size) : signature_size_;
   }
 
  private:
