@@ -15,14 +15,18 @@ constexpr Duration unused_peer_timeout = 10s;
 /// Anyone can open a connection, so its failure is logged at most this often.
 constexpr Duration rejection_log_interval = 1s;
 
-/// Returns the last tick that the sender of message has confirmed with other voters of this cluster, or 0. A sole voter
-/// confirms by itself, and so does its old machine.
-Tick read_quorum_tick(ByteView message, const Consensus& consensus) {
+/// The voters' configurations decide which process is a node, so that an operator can fence a replaced machine. A
+/// learner follows their decision, which shows in the process that confirms ticks. A sole voter confirms by itself, and
+/// so does its old machine.
+bool should_follow_progress(NodeId own_id, const std::vector<Member>& members) {
+  const auto self = std::ranges::find(members, own_id, &Member::id);
+  return self != members.end() && !self->is_voter && std::ranges::count_if(members, &Member::is_voter) > 1;
+}
+
+/// Returns the last tick that the sender of message has confirmed in cluster_id, or 0.
+Tick read_confirmed_tick(ByteView message, ClusterId cluster_id) {
   const std::optional<PeerEnvelope> envelope = decode_message<PeerEnvelope>(message);
-  return envelope && envelope->cluster_id == consensus.get_status().cluster_id &&
-                 std::ranges::count_if(consensus.get_members(), &Member::is_voter) > 1
-             ? envelope->report.confirmed_state.tick
-             : Tick{0};
+  return envelope && envelope->cluster_id == cluster_id ? envelope->report.confirmed_state.tick : Tick{0};
 }
 
 }  // namespace
@@ -94,8 +98,11 @@ void LogicNetwork::handle_open(Connection& connection) {
 void LogicNetwork::handle_message(Connection& connection, ByteView message) {
   const TimePoint now = Clock::now();
   const NodeId peer_id = connection.get_peer_node_id();
-  peers_[peer_id].selector.record_confirmed_tick(now, connection.get_peer_process_id(),
-                                                 read_quorum_tick(message, receiver_->get_consensus()));
+  if (const Consensus& consensus = receiver_->get_consensus();
+      should_follow_progress(local_node_.node_id, consensus.get_members())) {
+    peers_[peer_id].selector.record_confirmed_tick(now, connection.get_peer_process_id(),
+                                                   read_confirmed_tick(message, consensus.get_status().cluster_id));
+  }
   if (const Connection& selected = *select_connection(now, peer_id);
       selected.get_peer_process_id() == connection.get_peer_process_id()) {
     receiver_->handle_peer_message(now, peer_id, message);

@@ -19,7 +19,7 @@ class PeerProcessSelector {
   /// is_dialed is true for the connection that this node has opened to the peer's address.
   void add_connection(ProcessId process_id, bool is_dialed);
   void remove_connection(ProcessId process_id, bool is_dialed);
-  /// Call it for each message, also of a process that is not selected.
+  /// Call it for each message, also of a process that is not selected. Without these calls, the address decides.
   void record_confirmed_tick(TimePoint now, ProcessId process_id, Tick tick);
 
   /// Returns nothing without a connection.

@@ -2,6 +2,7 @@
 
 import shutil
 import unittest
+from pathlib import Path
 
 from cluster_fixture import wait_until
 from process_fixture import ProcessFixture
@@ -24,16 +25,8 @@ class MovedNodeTest(ProcessFixture):
 
         wait_until(try_transfer)
 
-    def test_the_old_machine_of_a_moved_leader_does_not_stall_a_learner(self) -> None:
-        self.write_config([*VOTER_IDS, LEARNER_ID])
-        self.config_path.write_text(
-            self.config_path.read_text().replace(f"id = {LEARNER_ID}\n", f"id = {LEARNER_ID}\nvoter = false\n"))
-        self.run_command("keys", "generate")
-        for node_id in (*VOTER_IDS, LEARNER_ID):
-            self.start_node(node_id, "--bootstrap")
-        self.wait_until_ready(*VOTER_IDS, LEARNER_ID)
-
-        # Only the learner keeps the old configuration.
+    def move_first_voter(self) -> Path:
+        """Restarts every voter with the new address of voter 1. Returns a copy of the old configuration."""
         old_config_path = shutil.copy(self.config_path, self.cluster_directory / "old.toml")
         self.kill_processes(1)
         self.config_path.write_text(self.config_path.read_text().replace(":12001", ":14001")
@@ -43,6 +36,29 @@ class MovedNodeTest(ProcessFixture):
             self.wait_until_ready(*VOTER_IDS)
             self.kill_processes(node_id)
             self.start_node(node_id)
+        return Path(old_config_path)
+
+    def test_a_replacement_displaces_the_old_machine_that_rejoined_during_its_restart(self) -> None:
+        self.start_cluster(VOTER_IDS)
+        old_config_path = self.move_first_voter()
+        self.wait_until_ready(*VOTER_IDS)
+        self.kill_processes(1)
+        self.start_process("old", "logic", "--id", 1, "--config", old_config_path)
+        wait_until(lambda: '"is_ready":true' in self.get_log_path("old").read_text())
+        self.start_node(1)
+        self.wait_until_ready(*VOTER_IDS)
+        self.wait_for_service(self.start_players())
+
+    def test_the_old_machine_of_a_moved_leader_does_not_stall_a_learner(self) -> None:
+        self.write_config([*VOTER_IDS, LEARNER_ID])
+        self.config_path.write_text(
+            self.config_path.read_text().replace(f"id = {LEARNER_ID}\n", f"id = {LEARNER_ID}\nvoter = false\n"))
+        self.run_command("keys", "generate")
+        for node_id in (*VOTER_IDS, LEARNER_ID):
+            self.start_node(node_id, "--bootstrap")
+        self.wait_until_ready(*VOTER_IDS, LEARNER_ID)
+
+        old_config_path = self.move_first_voter()  # Only the learner keeps that configuration.
         self.move_leadership(1)
 
         self.start_process("old", "logic", "--id", 1, "--config", old_config_path)
