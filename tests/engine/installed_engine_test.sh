@@ -10,13 +10,24 @@ wait_until() {
   done
 }
 
-# Prints the processes, without zombies, whose group is that of an engine in the file $1.
+# Prints the ids of this test's running engines and their descendants.
 list_engine_processes() {
-  ps -e --no-headers --format pgid,stat,pid | awk 'NR == FNR { groups[$1]; next } $1 in groups && $2 !~ /Z/ { print $3 }' "$1" -
+  { grep --files-with-matches --no-messages --null-data --fixed-strings --line-regexp "TEST_ENGINE=$PWD" \
+    /proc/[0-9]*/environ || true; } | cut -d/ -f3
 }
 
 have_engines_exited() {
-  [[ -z $(list_engine_processes "$1") ]]
+  [[ -z $(list_engine_processes) ]]
+}
+
+# Kills those parents of the engines that run this test's server.
+kill_edges() {
+  local parent_id
+  for parent_id in $(ps --no-headers --format ppid --pid "$(list_engine_processes | paste -sd,)" | sort --unique); do
+    if [[ /proc/$parent_id/exe -ef build/engine_server ]]; then
+      kill -KILL "$parent_id"
+    fi
+  done
 }
 
 play_handover() {
@@ -27,26 +38,22 @@ play_cluster() {
   trap 'cat cluster/*/*.log | grep renderer_failed || true; build/engine_server cluster down cluster' EXIT
   build/engine_server determinism --duration 1 --rendered-players 1 | grep 'cosmetic mask'
 
-  # shellcheck disable=SC2016  # The engine's shell expands the variables.
-  printf '%s\n' 'echo $$ >>"$1"' "exec $LANTERNS_ENGINE" >engine.sh
-  export LANTERNS_ENGINE="sh '$PWD/engine.sh' '$PWD/engines'"
+  export LANTERNS_ENGINE="env 'TEST_ENGINE=$PWD' $LANTERNS_ENGINE"
   build/engine_server cluster up cluster --scenario "$examples/engines/scenario/scenario.toml"
   mapfile -t settings < <(build/engine_server client-settings --config cluster/cluster.toml | jq --raw-output '.. | scalars')
   play_handover
 
   if [[ $1 == sparks ]]; then
     # Every ready engine hangs. The edges replace those that they give to the player.
-    cp engines stopped_engines
-    list_engine_processes stopped_engines | xargs kill -STOP || true
+    list_engine_processes >stopped_engines
+    xargs kill -STOP <stopped_engines || true
     play_handover
-    (($(wc --lines <engines) > $(wc --lines <stopped_engines)))
+    list_engine_processes | grep --invert-match --line-regexp --file stopped_engines
   fi
 
-  [[ -n $(list_engine_processes engines) ]]
-  # The parents of the groups' leaders are the edges.
-  ps --no-headers --format ppid --pid "$(list_engine_processes engines | grep --line-regexp --file engines | paste -sd,)" |
-    sort --unique | xargs kill -KILL
-  wait_until have_engines_exited engines
+  [[ -n $(list_engine_processes) ]]
+  kill_edges
+  wait_until have_engines_exited
 }
 
 examples=prefix/share/twinrender/examples
