@@ -47,7 +47,7 @@ of 1,024 terms, and provisional voters, which joint quorums subsume. The consens
 `consensus_test --gtest_filter='*Rule.*:HashChain.*'` runs one schedule per rule twice. The cluster survives it, and loses an applied entry with the rule disabled.
 For the pre-vote's term and the confirmation, the tests show only the changed behavior. `RandomRollbacks` replays a process's calls to restore true memory snapshots.
 With five voters and 300 seeds, it lost entries in 205 seeds without append hashes, 34 with majorities, 21 without reply hashes, 5 without the branch rule and 1 without
-joint quorums. SEEDS
+joint quorums. With all rules, seeds 1,001 to 1,400 pass on each of four to seven voters, as they do in `RandomFaults`.
 
 ## What failed
 
@@ -62,4 +62,15 @@ joint quorums. SEEDS
 
 ## Cost
 
-COST
+Virtual time, 1,000 commits each, as p50 / p99 in ms. For four and six voters Q is the majority, so only five voters pay for the rule; the others pay for their number.
+
+| Voters | One zone | Three zones |
+| --- | --- | --- |
+| 3 | 4.4 / 6.4 | 15.0 / 17.3 |
+| 4 | 5.0 / 6.7 | not measured |
+| 5, majority | not measured | 14.4 / 16.4 |
+| 5 | 5.3 / 6.9 | 15.7 / 17.3 |
+| 6 | 5.0 / 6.4 | 15.7 / 17.4 |
+
+With four or more voters, a follower also awaits another follower's state hash before it feeds an edge, which three voters need not.
+In availability, five voters tolerate one dead voter instead of two, and three wait if one is dead and another restarts.

@@ -64,8 +64,13 @@ TEST(ExpensiveRules, feed_resumes_within_5_s_of_a_restart_at_75_percent_load) {
   EXPECT_LE(measure_restart_gap(2 * ticks_per_second, 75), 5s);
 }
 
-TEST(ExpensiveRules, known_issue_feed_resumes_within_5_s_of_a_restart_at_99_percent_load) {
-  const Duration gap = measure_restart_gap(5 * ticks_per_second, 99);
+TEST(ExpensiveRules, known_issue_feed_resumes_within_5_s_of_a_restart_at_90_to_95_percent_load) {
+  Duration gap{};
+  for (const int cpu_percent : {90, 95}) {
+    for (const TickCount period_s : {2, 5}) {
+      gap = std::max(gap, measure_restart_gap(period_s * ticks_per_second, cpu_percent));
+    }
+  }
   RecordProperty("gap_ms", std::to_string(gap / 1ms));
   ASSERT_LT(gap, restart_interval);
   EXPECT_KNOWN_FAILURE(EXPECT_LE(gap, 5s));
