@@ -146,7 +146,8 @@ typedef enum twinrender_event_type {
   TWINRENDER_EVENT_SESSION_EXPIRED = 6,
   TWINRENDER_EVENT_SITES_CHANGED = 7,
   /// reason, from the table in docs/integration.md. No new frame has come for 1 s, since the last one or since the
-  /// connect. The client keeps trying, and repeats this event whenever the reason changes.
+  /// connect. The client keeps trying, and repeats this event whenever the reason changes. With "loading", freeze_ns is
+  /// the expected time until the next frame, or 0.
   TWINRENDER_EVENT_FRAMES_STOPPED = 8,
   TWINRENDER_EVENT_FRAMES_RESUMED = 9,  ///< freeze_ns. The first new frame after TWINRENDER_EVENT_FRAMES_STOPPED.
   /// reason, before the first frame. "session_resumed": the avatar is that of an earlier handle. "session_opened": it

@@ -95,6 +95,10 @@ void OutageReporter::examine_stream(const Stream& stream) {
              is_state_stale(state_tick, get_status_tick(time, context_.timeline, stream.get_status()))) {
     record_evidence(time, OutageReason::logic_outage);
   } else if (!stream.get_end()) {
+    if (stream.get_status().is_preparing()) {
+      record_evidence(time, OutageReason::loading);
+      ready_delay_ = stream.get_status().ready_delay_ms * 1ms;
+    }
     record_path(time, stream.get_round_trip());
   }
 }
@@ -114,7 +118,7 @@ void OutageReporter::handle_timeout(TimePoint now, std::span<Stream* const> stre
   }
   if (const OutageReason reason = find_reason(now); std::exchange(reported_reason_, reason) != reason) {
     report_time_ = now;
-    context_.events.push(FramesStopped{reason});
+    context_.events.push(FramesStopped{reason, reason == OutageReason::loading ? ready_delay_ : Duration{}});
     if (reason == OutageReason::round_trip_too_long && !context_.is_session_open) {
       context_.events.push(JoinRefused{AttemptReason::round_trip_too_long});
     }

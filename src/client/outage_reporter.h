@@ -36,6 +36,7 @@ class OutageReporter {
   /// When each reason was last observed.
   std::array<TimePoint, outage_reason_names.size()> evidence_times_;
   TimePoint short_round_trip_time_ = distant_past;
+  Duration ready_delay_{};  ///< Of the last evidence of OutageReason::loading.
 };
 
 }  // namespace twinrender

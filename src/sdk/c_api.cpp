@@ -63,6 +63,7 @@ twinrender_event convert_event(const ClientEvent& client_event) {
                         },
                         [&](const FramesStopped& stop) {
                           event.type = TWINRENDER_EVENT_FRAMES_STOPPED;
+                          event.freeze_ns = stop.ready_delay.count();
                           copy_text(get_name(stop.reason), event.reason);
                         },
                         [&](const FramesResumed& resumption) {

@@ -27,7 +27,8 @@ class EngineFixture : public testing::Test, protected ForwardingGame {
 
   /// Restarts the edges, so that their first loads take load_time too.
   void start_cluster(const Scenario& scenario) {
-    cluster.emplace(scenario, static_cast<const Game&>(*this), ClusterOptions{.history = &frame_counter_});
+    options.history = &frame_counter_;
+    cluster.emplace(scenario, static_cast<const Game&>(*this), options);
     for (const auto& edge : cluster->get_sites()) {
       edge->crash();
       edge->set_renderer_step_time([this](RendererStep step) { return get_step_time(step); });
@@ -62,6 +63,7 @@ class EngineFixture : public testing::Test, protected ForwardingGame {
                                  [&](const auto& entry) { return entry.second >= count_ticks(duration); });
   }
 
+  ClusterOptions options;
   GameProfile profile = get_tiny_game().get_profile();
   bool is_asynchronous = true;
   bool is_resettable = false;

@@ -33,6 +33,9 @@ TEST_F(RendererPoolTest, the_24_players_of_a_dead_server_recover_within_500_ms_b
   add_arrivals(scenario, 24, join_time_s, 0.1);
   add_arrivals(scenario, 60, 15, 0.01, 300, 300);
   start_cluster(scenario);
+  // The burst would otherwise take the first site's renderers too.
+  cluster->set_datagram_filter(
+      [](const RadioDatagram& datagram) { return datagram.player_index < 24 || datagram.site_index != 0; });
   cluster->advance_time(16s);
   ASSERT_EQ(get_statistics("s1").instance_count, 24U);
   ASSERT_EQ(get_statistics("s2").ready_renderer_count, 24U);

@@ -48,6 +48,7 @@ enum class OutageReason : std::uint8_t {
   token_expired,
   wrong_compatibility_id,
   round_trip_too_long,
+  loading,
   no_capacity,
   refused,
   logic_outage,
@@ -60,8 +61,8 @@ enum class OutageReason : std::uint8_t {
 };
 inline constexpr auto outage_reason_names = std::to_array<std::string_view>(
     {"no_sites", "no_position", "no_refresh", "undecodable_frames", "token_expired", "wrong_compatibility_id",
-     "round_trip_too_long", "no_capacity", "refused", "logic_outage", "frames_lost", "draining", "wrong_protocol",
-     "wrong_frame_format", "wrong_codec", "no_reply"});
+     "round_trip_too_long", "loading", "no_capacity", "refused", "logic_outage", "frames_lost", "draining",
+     "wrong_protocol", "wrong_frame_format", "wrong_codec", "no_reply"});
 
 constexpr std::string_view get_name(OutageReason value) {
   return get_enum_name(outage_reason_names, value);
@@ -70,6 +71,8 @@ constexpr std::string_view get_name(OutageReason value) {
 /// No new frame has come for 1 s. The client keeps trying, and repeats this event whenever the reason changes.
 struct FramesStopped {
   OutageReason reason{};
+  /// With OutageReason::loading, the edge's estimate of the time until the first frame, or 0.
+  Duration ready_delay{};
 };
 
 /// The first new frame after FramesStopped.

@@ -9,6 +9,12 @@ namespace twinrender {
 
 /// One request for a render instance, from the attach request until the switch or the failure.
 struct Attempt {
+  /// The edge's first estimate. Later ones start again whenever the edge replaces a load.
+  struct Preparation {
+    TimePoint ready_time;
+    TimePoint deadline;
+  };
+
   /// source is null for a join.
   Attempt(TimePoint now, const ClientContext& context, AttemptKind kind, StreamEpoch stream_epoch, const Stream* source,
           Candidate candidate);
@@ -26,6 +32,8 @@ struct Attempt {
   TwinComparison comparison;
   /// The twin's timely frames since the source was last healthy.
   int timely_frame_count = 0;
+  /// Set by the first status in which the twin's renderer loads or warms up.
+  std::optional<Preparation> preparation;
   /// Set at admission.
   std::unique_ptr<Stream> twin;
 };

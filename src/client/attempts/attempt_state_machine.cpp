@@ -23,6 +23,9 @@ constexpr int starvation_frame_count_min = 4;
 constexpr Duration matching_timeout = get_tick_duration(180);
 /// What remains of matching_timeout after any load and warm-up of the twin's renderer.
 constexpr Duration comparison_timeout_min = 2s;
+/// A renderer may take this long to load and warm up, besides twice its edge's first estimate. The edge replaces a load
+/// that hangs, and a player without frames leaves as soon as another edge is faster, so this only frees capacity.
+constexpr Duration preparation_margin = 10s;
 /// A slower feed cannot deliver a state from which a frame can be predicted.
 constexpr Duration feed_delay_max = get_tick_duration(prediction_tick_count_max);
 /// Bounds what a queue adds to the timeouts of an attempt. A longer one outlasts the address cookie.
@@ -311,6 +314,10 @@ void AttemptStateMachine::advance_from(TimePoint now, Replacing& state) {
     switch_to_twin(now, now, false);
   } else if (!is_replacing_source() || (is_display_paused(now) && attempt_->twin->get_first_frame())) {
     enter_twin_state(now);
+  } else if (const Candidate* destination = find_faster_destination(now)) {
+    // As after a refusal, the server gets no penalty. Its renderer enters its pool.
+    fail_attempt(now, AttemptReason::twin_late, reply_timeout);
+    start_attempt(now, search_->get_kind(), *destination);
   } else if (!try_await_twin(now, step_timeout + attempt_->destination.round_trip, state.deadline)) {
     const StreamStatus& status = attempt_->twin->get_status();
     if (!is_display_paused(now) && !is_state_stale(status.state_tick, get_sealing_tick(status.clock))) {
@@ -331,19 +338,26 @@ bool AttemptStateMachine::should_switch_without_refresh(TimePoint now) const {
 }
 
 bool AttemptStateMachine::try_await_twin(TimePoint now, Duration timeout, TimePoint& deadline) {
-  const bool is_preparing = attempt_->twin->get_status().is_preparing();
-  if (is_preparing || attempt_->twin->get_decode_queue()->is_creating_decoder(now)) {
+  const StreamStatus& status = attempt_->twin->get_status();
+  if (status.is_preparing() || attempt_->twin->get_decode_queue()->is_creating_decoder(now)) {
     deadline = std::max(deadline, now + timeout);
   }
-  const std::string& site_id = attempt_->destination.site.id;
-  if (is_preparing && !preparation_timer_.try_wait(
-                          now, !search_ || search_->has_other_server(now, site_id, get_search_criteria(now)))) {
-    if (search_) {
-      search_->record_preparation_timeout(now, site_id);
-    }
-    return false;
+  if (status.is_preparing() && !attempt_->preparation) {
+    const Duration delay = status.ready_delay_ms * 1ms;
+    attempt_->preparation = {now + delay, now + 2 * delay + preparation_margin};
   }
-  return now < deadline;
+  return now < (status.is_preparing() ? attempt_->preparation->deadline : deadline);
+}
+
+const Candidate* AttemptStateMachine::find_faster_destination(TimePoint now) {
+  const StreamStatus& status = attempt_->twin->get_status();
+  if (!search_ || !has_source_failed() || status.phase != StreamPhase::loading || !attempt_->preparation) {
+    return nullptr;
+  }
+  // A load that is late is expected to take as long again.
+  const Duration ready_delay = std::max<Duration>(status.ready_delay_ms * 1ms, now - attempt_->preparation->ready_time);
+  return search_->find_faster_server(now, attempt_->destination.site.id, ready_delay, attempt_->start_time,
+                                     get_search_criteria(now));
 }
 
 SearchCriteria AttemptStateMachine::get_search_criteria(TimePoint now) const {
@@ -478,7 +492,6 @@ void AttemptStateMachine::enter_resuming(TimePoint resume_time) {
 }
 
 void AttemptStateMachine::enter_twin_state(TimePoint now) {
-  preparation_timer_.start(now, is_replacing_source());
   if (is_replacing_source()) {
     state_ = Replacing{now + get_replacement_timeout(now)};
   } else {
@@ -615,8 +628,6 @@ void AttemptStateMachine::fail_attempt(TimePoint now, AttemptReason reason, std:
   }
   if (search_ && refusal_delay && summary.kind != AttemptKind::handover) {
     search_->record_refusal(now, summary.destination_site_id, {reason, *refusal_delay});
-  } else if (search_ && !refusal_delay) {
-    search_->record_failure(now, attempt->destination.site.id);
   }
 }
 
@@ -640,7 +651,6 @@ void AttemptStateMachine::switch_to_twin(TimePoint now, TimePoint display_time, 
   }
   record_completed_attempt(now, context_.selector, source_.get(), is_comparison ? SourceHealth::healthy : health_,
                            *attempt->twin);
-  preparation_timer_.record_switch();
   source_ = std::move(attempt->twin);
   reporter_.report_switch({attempt->start_time, std::move(summary)}, display_time);
   state_ = Idle{};

@@ -6,7 +6,6 @@
 #include "client/attempts/attempt_state.h"
 #include "client/attempts/failure_detector.h"
 #include "client/attempts/handover_planner.h"
-#include "client/attempts/preparation_timer.h"
 #include "client/attempts/replacement_backoff.h"
 #include "client/attempts/witness_queue_monitor.h"
 #include "client/sites/site_search.h"
@@ -122,9 +121,12 @@ class AttemptStateMachine {
   void enter_resuming(TimePoint resume_time);
   /// Enters Matching or Replacing.
   void enter_twin_state(TimePoint now);
-  /// While the twin's renderer loads or warms up, keeps deadline at least timeout ahead, within PreparationTimer.
-  /// It also does so while the twin's decoder is created. Returns false once the attempt has timed out.
+  /// While the twin's renderer loads or warms up, keeps deadline at least timeout ahead, within a bound that
+  /// follows the edge's estimate. It also does so while the twin's decoder is created. Returns false once the attempt
+  /// has timed out.
   [[nodiscard]] bool try_await_twin(TimePoint now, Duration timeout, TimePoint& deadline);
+  /// Returns a server that has a renderer clearly sooner than the edge of a replacing twin, or null.
+  [[nodiscard]] const Candidate* find_faster_destination(TimePoint now);
   [[nodiscard]] Duration get_replacement_timeout(TimePoint now) const;
   /// Returns why the twin can never be displayed, in either state.
   [[nodiscard]] std::optional<AttemptReason> find_twin_failure(TimePoint now) const;
@@ -152,7 +154,6 @@ class AttemptStateMachine {
   FailureDetector detector_;
   WitnessQueueMonitor witness_queues_;
   ReplacementBackoff replacement_backoff_;
-  PreparationTimer preparation_timer_;
   SourceHealth health_ = SourceHealth::silent;
   StreamEpoch highest_stream_epoch_ = 0;
   std::optional<IncarnationId> replaced_incarnation_id_;

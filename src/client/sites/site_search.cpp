@@ -12,6 +12,11 @@
 namespace twinrender {
 namespace {
 
+/// A smaller difference in the wait for a renderer is not worth a more distant server or a second attach.
+constexpr Duration load_delay_tolerance = 250ms;
+/// The same for a server that would have to load too, or that has failed. It is half of a recovery's 2 s, since
+/// whatever delays one edge's load may delay the other's.
+constexpr Duration uncertain_load_delay_tolerance = 1s;
 /// A sweep of the widest scope leaves time for the recovery within 2 s.
 constexpr Duration sweep_interval = 10ms;
 /// Samples six sites in time for a recovery within 2 s.
@@ -201,7 +206,7 @@ SiteSearch::SiteOffer SiteSearch::get_offer(TimePoint now, const SiteSample& sam
     }
     const std::uint32_t count = get_spare_count(now, server, criteria);
     // An edge whose clock comes over a slow feed does not know that its state is stale.
-    if (count > 0 && !preparation_timeout_times_.contains(server.site.id) &&
+    if (count > 0 && get_load_delay(server) < load_delay_tolerance &&
         !(has_stale_state(server) && has_current_site(now)) &&
         environment_.selector.get_penalty_end_time(server.site.id) <= now) {
       servers.push_back(&server);
@@ -228,14 +233,13 @@ bool SiteSearch::has_healthy_neighbor(TimePoint now, const Candidate& server, co
 
 const Candidate* SiteSearch::find_least_penalized(TimePoint now, const SearchCriteria& criteria) const {
   const Candidate* least_penalized = nullptr;
-  std::pair least_times(never, never);
+  std::pair least_times(std::numeric_limits<Duration::rep>::max(), never);
   for (const std::size_t rank : get_scope()) {
     const Candidate& server = scheduler_.get_candidate(rank);
     if (get_spare_count(now, server, criteria) == 0) {
       continue;
     }
-    const auto timeout = preparation_timeout_times_.find(server.site.id);
-    const std::pair times(timeout != preparation_timeout_times_.end() ? timeout->second : distant_past,
+    const std::pair times(get_load_delay(server) / load_delay_tolerance,
                           environment_.selector.get_penalty_end_time(server.site.id));
     if (times < least_times) {
       least_penalized = &server;
@@ -316,14 +320,34 @@ const Candidate* SiteSearch::choose_site(TimePoint now, const SearchCriteria& cr
   return offer->server;
 }
 
-bool SiteSearch::has_other_server(TimePoint now, std::string_view site_id, const SearchCriteria& criteria) const {
-  return get_scope().size() < environment_.selector.get_server_count() ||
-         std::ranges::any_of(
-             get_scope(),
-             [&](std::size_t rank) {
-               const Candidate& server = scheduler_.get_candidate(rank);
-               return server.site.id != site_id && get_spare_count(now, server, criteria) > 0;
-             });
+Duration SiteSearch::get_load_delay(const Candidate& server) const {
+  return 1ms *
+         (kind_ == AttemptKind::recovery ? server.status->recovery_load_delay_ms : server.status->join_load_delay_ms);
+}
+
+const Candidate* SiteSearch::find_faster_server(TimePoint now, std::string_view site_id, Duration ready_delay,
+                                                TimePoint start_time, const SearchCriteria& criteria) {
+  const Candidate* fastest = nullptr;
+  for (const std::size_t rank : get_scope()) {
+    const Candidate& server = scheduler_.get_candidate(rank);
+    if (server.site.id == site_id || server.status_time <= start_time || get_spare_count(now, server, criteria) == 0 ||
+        has_stale_state(server)) {
+      continue;
+    }
+    const Duration load_delay = get_load_delay(server);
+    const bool is_certain =
+        load_delay == Duration{} && environment_.selector.get_penalty_end_time(server.site.id) <= now;
+    if (const Duration delay = load_delay + (is_certain ? load_delay_tolerance : uncertain_load_delay_tolerance);
+        delay < ready_delay) {
+      fastest = &server;
+      ready_delay = delay;
+    }
+  }
+  if (fastest == nullptr && ready_delay > load_delay_tolerance && can_widen_scope(now) &&
+      now - scope_probe_time_ >= reply_timeout + expected_round_trip_) {
+    widen_scope(now);
+  }
+  return fastest;
 }
 
 std::optional<std::vector<const Candidate*>> SiteSearch::list_nearest_candidates(TimePoint now) const {

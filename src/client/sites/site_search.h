@@ -47,24 +47,17 @@ class SiteSearch {
   void limit_retransmission_rate(TimePoint now) { scheduler_.limit_retransmission_rate(now); }
   /// Excludes the site until its refusal may have ceased to hold.
   void record_refusal(TimePoint now, const std::string& site_id, const Refusal& refusal);
-  /// Makes the server this search's last choice, even after those with a longer penalty.
-  void record_preparation_timeout(TimePoint now, const std::string& site_id) {
-    preparation_timeout_times_[site_id] = now;
-  }
-  /// Ranks the server after those whose preparation has timed out, so that they get another turn.
-  void record_failure(TimePoint now, const std::string& site_id) {
-    if (!preparation_timeout_times_.empty()) {
-      record_preparation_timeout(now, site_id);
-    }
-  }
 
   /// Returns the server to ask now, or null. Each player picks a site in proportion to its spare capacity, so that all
   /// spread in one round without coordination. Every server of a silent site is assumed to add the same demand.
   [[nodiscard]] const Candidate* choose_site(TimePoint now, const SearchCriteria& criteria);
-  /// Returns null if no server in the scope has room.
+  /// Returns the least penalized of the servers with room that have a renderer soonest, or null.
   [[nodiscard]] const Candidate* find_least_penalized(TimePoint now, const SearchCriteria& criteria) const;
-  /// True if a server other than site_id has room, or if a wider scope may have one.
-  [[nodiscard]] bool has_other_server(TimePoint now, std::string_view site_id, const SearchCriteria& criteria) const;
+  /// Returns a server other than site_id that has stated since start_time that it has a renderer clearly sooner than in
+  /// ready_delay, or null. An older status does not count the other players of a failed source. The scope
+  /// grows while it has no such server.
+  [[nodiscard]] const Candidate* find_faster_server(TimePoint now, std::string_view site_id, Duration ready_delay,
+                                                    TimePoint start_time, const SearchCriteria& criteria);
   /// Returns those of the nearest few sites that have answered, or nothing while another one still may.
   [[nodiscard]] std::optional<std::vector<const Candidate*>> list_nearest_candidates(TimePoint now) const;
   /// Returns the best site's reason if sites answer and none admits the player.
@@ -98,6 +91,8 @@ class SiteSearch {
   };
 
   void rank_sites(TimePoint now);
+  /// Returns how long this search's request would wait for a renderer of server, which has a status.
+  [[nodiscard]] Duration get_load_delay(const Candidate& server) const;
   [[nodiscard]] SiteOffer get_offer(TimePoint now, const SiteSample& sample, const SearchCriteria& criteria) const;
   /// True if a site in the scope offers a server that get_lateness_penalty_m() ranks ahead of server.
   [[nodiscard]] bool has_healthy_neighbor(TimePoint now, const Candidate& server, const SearchCriteria& criteria) const;
@@ -157,7 +152,6 @@ class SiteSearch {
   std::size_t sweep_rank_ = 0;
   TimePoint sweep_time_ = distant_past;  ///< Of the next probe of sweep_distant_sites().
   std::map<std::string, Exclusion> exclusions_;
-  std::map<std::string, TimePoint> preparation_timeout_times_;
   /// Doubles with each lost race for a site's capacity, which shows that others search too.
   std::uint32_t demand_count_min_ = 1;
   bool is_overflowing_ = false;  ///< See OverflowClaim.

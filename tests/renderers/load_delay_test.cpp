@@ -1,0 +1,81 @@
+// The client follows the load delays that the edges state.
+#include "renderers/engine_fixture.h"
+
+namespace twinrender {
+namespace {
+
+using testing::ElementsAre;
+
+class LoadDelayTest : public EngineFixture {
+ protected:
+  LoadDelayTest() {
+    load_time = 3s;
+    options.configure_edge = [this](std::size_t site_index, EdgeSettings& settings) {
+      settings.spare_renderer_count = spare_counts.at(site_index);
+    };
+    options.configure_player = [this](std::size_t /*player_index*/, PlayerOptions& player) {
+      player.event_observer = [this](const ClientEvent& event) {
+        if (const auto* stop = std::get_if<FramesStopped>(&event)) {
+          outage_reasons.emplace(get_name(stop->reason));
+          ready_delay_max = std::max(ready_delay_max, stop->ready_delay);
+        }
+        EXPECT_FALSE(std::holds_alternative<JoinRefused>(event));
+      };
+    };
+  }
+
+  [[nodiscard]] std::uint64_t count_admissions() const {
+    std::uint64_t count = 0;
+    for (const auto& edge : cluster->get_sites()) {
+      count += edge->get_statistics().admitted_count;
+    }
+    return count;
+  }
+
+  /// Half of each is the reserve for recoveries.
+  std::vector<std::uint32_t> spare_counts;
+  std::set<std::string> outage_reasons;
+  Duration ready_delay_max{};
+};
+
+TEST_F(LoadDelayTest, joins_beyond_the_pools_load_once_and_report_loading) {
+  for (const Duration duration : {3s, 20s}) {
+    load_time = duration;
+    spare_counts = {2, 2};
+    Scenario scenario = create_street(2, 80);
+    // A site fills up, so the probes of the waiting players find no capacity there.
+    scenario.sites[0].max_sessions = scenario.sites[1].max_sessions = 4;
+    add_arrivals(scenario, 2, 45, 0.1);
+    add_arrivals(scenario, 4, 45.3, 0.02);
+    start_cluster(scenario);
+    cluster->advance_time(46s + duration);
+    EXPECT_NEAR(measure_frame_rate(), 6 * ticks_per_second, 1);
+    // A player may move to the load that has started earlier.
+    EXPECT_LE(count_admissions(), 8U);
+    EXPECT_THAT(outage_reasons, ElementsAre("loading"));
+    EXPECT_NEAR(to_seconds(ready_delay_max), to_seconds(duration) - 1, 0.4);
+  }
+}
+
+TEST_F(LoadDelayTest, a_join_takes_a_ready_renderer_at_a_more_distant_site) {
+  spare_counts = {2, 20};
+  Scenario scenario = create_street(2, 20);
+  add_arrivals(scenario, 5, join_time_s, 0.1);
+  start_cluster(scenario);
+  cluster->advance_time(from_seconds(join_time_s + 0.8));
+  EXPECT_NEAR(measure_frame_rate(500ms), 5 * ticks_per_second, 3);
+  EXPECT_THAT(outage_reasons, testing::IsEmpty());
+}
+
+TEST_F(LoadDelayTest, recoveries_that_empty_a_small_pool_move_on_to_a_larger_one) {
+  spare_counts = {48, 2, 48};
+  start_with_players(3, 12);
+  cluster->get_site("s1").crash();
+  cluster->advance_time(4s);
+  const Evaluation evaluation = cluster->evaluate_run();
+  EXPECT_EQ(evaluation.get_figure("recovery_count"), 12);
+  EXPECT_LT(evaluation.get_figure("recovery_max_ms"), 1000);
+}
+
+}  // namespace
+}  // namespace twinrender
