@@ -156,5 +156,45 @@ TEST_F(AsyncDecoderTest, rejects_reports_and_requests_of_the_wrong_kind) {
   EXPECT_EQ(twinrender_client_get_surface(handle, get_time_ns(nullptr), &surface, nullptr), invalid);
 }
 
+/// A browser's combination: one thread runs the handle and its decoders.
+class HostedAsyncDecoderTest : public AsyncDecoderTest {
+ protected:
+  HostedAsyncDecoderTest() {
+    const auto send_datagram = [](void* user_data, const twinrender_datagram* datagram) {
+      UdpSocket& udp_socket = *static_cast<UdpSocket*>(user_data);
+      udp_socket.send_datagram({std::to_array(datagram->ip), datagram->port}, {datagram->data, datagram->size});
+      udp_socket.flush();
+    };
+    const auto fill_random = [](void* /*user_data*/, std::uint8_t* bytes, std::size_t size) {
+      SystemRandom().fill({bytes, size});
+      return true;
+    };
+    host = {send_datagram, fill_random, &socket};
+  }
+
+  void wait_for_refresh(Duration duration) override {
+    const TimePoint end_time = std::chrono::steady_clock::now() + duration;
+    do {
+      std::this_thread::sleep_for(200us);
+      socket.receive([&](const Address& /*source*/, MutableByteView datagram) {
+        EXPECT_EQ(twinrender_client_receive_datagram(handle, datagram.data(), datagram.size()), TWINRENDER_OK);
+      });
+      for (std::int64_t deadline_ns = 0, now_ns = get_time_ns(nullptr); deadline_ns <= now_ns;) {
+        ASSERT_EQ(twinrender_client_process(handle, &deadline_ns), TWINRENDER_OK);
+      }
+    } while (std::chrono::steady_clock::now() < end_time);
+  }
+
+  UdpSocket socket{resolve_address("127.0.0.1:0")};
+};
+
+TEST_F(HostedAsyncDecoderTest, hands_over_with_surfaces_and_replaces_a_failed_decoder) {
+  start_decoding(true);
+  play_until_event(TWINRENDER_EVENT_HANDOVER_FINISHED, "completed", "closer_site");
+  should_fail = true;
+  play_until([&] { return !should_fail; });
+  play_until([&, tick = frame.tick] { return frame.tick > tick + ticks_per_second; });
+}
+
 }  // namespace
 }  // namespace twinrender

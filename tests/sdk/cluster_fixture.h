@@ -18,7 +18,7 @@
 #include "support/loopback_nodes.h"
 #include "support/temporary_directory.h"
 #include "support/wait_until.h"
-#include "twinrender/client_decoder.h"
+#include "twinrender/client_host.h"
 
 namespace twinrender {
 
@@ -117,6 +117,9 @@ class CApiClusterTest : public testing::Test {
     if (decoder) {
       settings.decode_frame = nullptr;
       ASSERT_EQ(twinrender_client_connect_with_decoder(&settings, &*decoder, &handle), TWINRENDER_OK);
+    } else if (host) {
+      settings.decode_frame = nullptr;
+      ASSERT_EQ(twinrender_client_connect_with_host(&settings, &*host, &async_decoder.value(), &handle), TWINRENDER_OK);
     } else if (async_decoder) {
       settings.decode_frame = nullptr;
       ASSERT_EQ(twinrender_client_connect_with_async_decoder(&settings, &*async_decoder, &handle), TWINRENDER_OK);
@@ -125,6 +128,8 @@ class CApiClusterTest : public testing::Test {
     }
     client.reset(handle);
   }
+
+  virtual void wait_for_refresh(Duration duration) { std::this_thread::sleep_for(duration); }
 
   virtual twinrender_result get_frame(std::int64_t display_time_ns) {
     return twinrender_client_get_frame(client.get(), display_time_ns, pixels.data(), pixels.size(), &frame);
@@ -137,7 +142,7 @@ class CApiClusterTest : public testing::Test {
       ASSERT_LT(std::chrono::steady_clock::now(), deadline);
       const Duration wait = tick_period - Duration(get_time_ns(nullptr)) % tick_period;
       const std::int64_t display_time_ns = get_time_ns(nullptr) + (wait + 1ms).count();
-      std::this_thread::sleep_for(wait);
+      wait_for_refresh(wait);
       const std::uint64_t previous_tick = frame.tick;
       if (get_frame(display_time_ns) == TWINRENDER_OK) {
         EXPECT_GT(frame.tick, previous_tick);
@@ -230,6 +235,7 @@ class CApiClusterTest : public testing::Test {
   std::optional<VersionRelay> relay;
   std::optional<twinrender_decoder> decoder;
   std::optional<twinrender_async_decoder> async_decoder;
+  std::optional<twinrender_host> host;  ///< Requires async_decoder.
   std::atomic<bool> should_clock_throw = false;
   ClientHandle client{nullptr, twinrender_client_destroy};
   std::array<std::uint8_t, 192> pixels{};
