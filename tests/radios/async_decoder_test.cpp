@@ -45,6 +45,7 @@ class LateDecoders final : public DecoderFactory {
   std::set<Surface> surfaces;
   DecoderId failed_decoder_id = 0;
   DecoderId hung_decoder_id = 0;
+  DecoderId unready_decoder_id = 0;
 
  private:
   class LateDecoder final : public Decoder {
@@ -53,7 +54,7 @@ class LateDecoders final : public DecoderFactory {
     ~LateDecoder() override { owner_.decoders_.erase(get_id()); }
 
     bool start() override {
-      ready_time_ = owner_.now_ + owner_.behavior_.creation_time;
+      ready_time_ = get_id() != owner_.unready_decoder_id ? owner_.now_ + owner_.behavior_.creation_time : never;
       return false;
     }
 
@@ -228,6 +229,16 @@ TEST(AsyncDecoderLimit, a_decoder_that_never_becomes_ready_is_reported) {
   ride.run_until(15s);
   EXPECT_EQ(ride.outage_reasons.front(), "undecodable_frames");
   EXPECT_EQ(ride.decoders.created_count, 2);
+}
+
+TEST(AsyncDecoderLimit, the_sources_decoder_is_replaced_if_it_never_becomes_ready) {
+  DecoderRide ride({}, 1, [](Scenario& scenario) { scenario.sites.resize(1); });
+  ride.run_until(3s);
+  ride.decoders.failed_decoder_id = 1;
+  ride.decoders.unready_decoder_id = 2;
+  ride.run_until(16s);
+  EXPECT_GT(ride.log.get_frames().back().display_us, 15'900'000);
+  EXPECT_EQ(ride.decoders.created_count, 3);
 }
 
 }  // namespace

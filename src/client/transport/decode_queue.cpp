@@ -9,7 +9,7 @@ namespace {
 /// smaller one is decoded, copied and freed while it is in the cache.
 constexpr std::size_t large_frame_size_min = 128U << 10U;
 constexpr std::size_t spare_frame_count_max = 4;
-/// An attempt waits this long for a decoder, which may never become ready.
+/// A decoder that is not ready after this long is replaced.
 constexpr Duration creation_timeout = 10s;
 
 }  // namespace
@@ -21,6 +21,7 @@ DecodeQueue::DecodeQueue(DecoderFactory& factory, std::size_t frame_size)
       frame_size_(has_surfaces_ ? 0 : frame_size) {}
 
 void DecodeQueue::add_frame(ReceivedFrame frame) {
+  const TimePoint now = frame.receive_time;
   const auto get_tick = [](const ReceivedFrame& element) { return element.header.tick; };
   const auto waiting_frames = std::views::drop(received_frames_, accepted_count_);
   received_frames_.insert(std::ranges::upper_bound(waiting_frames, frame.header.tick, {}, get_tick), std::move(frame));
@@ -33,7 +34,7 @@ void DecodeQueue::add_frame(ReceivedFrame frame) {
     discard_oldest_picture();
   }
   if (accepted_count_ > buffered_frame_count_max) {
-    if (is_full()) {
+    if (is_full() || (is_decoder_starting_ && !is_creating_decoder(now))) {
       discard_decoder();
     }
     fail_accepted_frames();
