@@ -54,14 +54,15 @@ def run_riders(program: Path, config_path: Path, command: list[str], player_coun
 
 def print_figures(lines: list[list[str]]) -> None:
     freezes = sorted(max(int(line[2]), 0) for line in lines if line[0] == "handover")
-    refresh_count, missed_count, pose_age_sum_ns = (
-        sum(int(line[index]) for line in lines if line[0] == "total") for index in (1, 2, 3))
+    refresh_count, missed_count, empty_count, pose_age_sum_ns = (
+        sum(int(line[index]) for line in lines if line[0] == "total") for index in (1, 2, 3, 4))
     print(json.dumps({
         "attempts": collections.Counter(" ".join(line[:2]) for line in lines if line[0] != "total"),
         "frozen_handover_count": sum(freeze > 0 for freeze in freezes),
         "freeze_p99_ms": round(freezes[math.ceil(0.99 * len(freezes)) - 1] * REFRESH_INTERVAL_MS, 1),
         "freeze_max_ms": round(freezes[-1] * REFRESH_INTERVAL_MS, 1),
         "missed_refresh_percent": round(100 * missed_count / refresh_count, 4),
+        "requested_and_missed_percent": round(100 * empty_count / refresh_count, 4),
         "mean_pose_age_ms": round(pose_age_sum_ns / (refresh_count - missed_count) / 1e6, 1)}))
 
 

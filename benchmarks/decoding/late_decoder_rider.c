@@ -15,6 +15,7 @@ struct Meter {
   int window_freeze;  ///< -1 outside a window.
   int64_t refresh_count;
   int64_t missed_count;
+  int64_t empty_count;  ///< The missed refreshes at which this process did ask for a frame.
 };
 
 /// A refresh for which this process woke too late counts as missed.
@@ -27,6 +28,7 @@ static void record_refresh(struct Meter* meter, int call_index, int64_t display_
   if (meter->window_freeze >= 0 && freeze > meter->window_freeze) {
     meter->window_freeze = freeze;
   }
+  meter->empty_count += !is_new && meter->frame_time_ns != 0 ? 1 : 0;
   if (is_new) {
     meter->frame_time_ns = display_time_ns;
     meter->refresh_count += elapsed_count;
@@ -91,7 +93,8 @@ int main(int argc, char** argv) {
     }
     measure_handovers(ride.client, &meter);
   }
-  printf("total %" PRId64 " %" PRId64 " %" PRId64 "\n", meter.refresh_count, meter.missed_count, pose_age_sum_ns);
+  printf("total %" PRId64 " %" PRId64 " %" PRId64 " %" PRId64 "\n", meter.refresh_count, meter.missed_count,
+         meter.empty_count, pose_age_sum_ns);
   twinrender_client_destroy(ride.client);
   free(pixels);
   free(sites);
