@@ -35,4 +35,15 @@ hold still more surfaces. Hence `frame_count_max`.
 `benchmarks/decoding/late_decoder.py` runs 40 applications, two edges and four voters on four cores, through the installed library. The decoder takes
 60 ms to create and holds two frames. Each application counts its own missed refreshes, also those for which it woke too late.
 
-RESULTS
+These are all runs. The machine was shared, and its host took CPU time from the four cores:
+
+| Decoder | Handovers | Frozen | Freeze p99 | Missed refreshes | Of those, asked for in time | Stolen CPU time |
+| --- | --- | --- | --- | --- | --- | --- |
+| Surfaces | 200 | 167 | 117 ms | 3.4% | not recorded | 31% |
+| The library's own, as a control | 120 | 18 | 33 ms | 0.18% | not recorded | 8.3% |
+| Surfaces | 200 | 159 | 100 ms | 1.7% | not recorded | 47% |
+| Surfaces | 201, one cancelled | 188 | 100 ms | 3.3% | not recorded | 47% |
+| Surfaces, 12 applications | 36 | 17 | 50 ms | 1.6% | 0.35% | 35% |
+| Surfaces, beside idle-priority loops that keep the cores awake | 200 | 82 | 100 ms | 0.94% | 0.16% | 8.5% |
+
+None shows a freeze of 0, and the control does not either. In the simulator, no refresh is missed in 140 handovers with seven kinds of decoder.
