@@ -38,10 +38,13 @@ TEST(SlowFeed, permits_joins_and_recoveries_if_every_site_has_one) {
     scenario.sites[0].backhaul_ms = scenario.sites[1].backhaul_ms = backhaul_ms;
     add_player(scenario, 0, 0);
     SimulatedCluster cluster(scenario, get_tiny_game());
-    ASSERT_TRUE(cluster.run_until_served_by("p1", "s1", 2s));
+    const auto get_site_id = [&] { return cluster.get_player("p1").get_status().serving_site_id; };
+    // Either site may have its feed first.
+    ASSERT_TRUE(cluster.run_until([&] { return !get_site_id().empty(); }, 2s));
     cluster.advance_time(2s);
-    cluster.get_site("s1").crash();
-    EXPECT_TRUE(cluster.run_until_served_by("p1", "s2", 2s));
+    const std::string site_id(get_site_id());
+    cluster.get_site(site_id).crash();
+    EXPECT_TRUE(cluster.run_until_served_by("p1", site_id == "s1" ? "s2" : "s1", 2s));
   }
 }
 
