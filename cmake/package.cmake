@@ -29,7 +29,8 @@ set(CPACK_DEBIAN_CLIENT_DESCRIPTION "The client library, with a C API.")
 set(CPACK_DEBIAN_ENGINE_PACKAGE_NAME libtwinrender-engine${PROJECT_VERSION_MAJOR})
 set(CPACK_DEBIAN_ENGINE_DESCRIPTION "The library of an engine process, with a C API.")
 
-set(CPACK_DEBIAN_SERVER_PACKAGE_NAME libtwinrender-server${PROJECT_VERSION_MAJOR})
+get_target_property(server_soversion twinrender_server_shared SOVERSION)
+set(CPACK_DEBIAN_SERVER_PACKAGE_NAME libtwinrender-server${server_soversion})
 set(CPACK_DEBIAN_SERVER_DESCRIPTION "The library that gives a game's server program every twinrender command.")
 set(CPACK_DEBIAN_SERVER_PACKAGE_DEPENDS ${server_dependencies})
 
