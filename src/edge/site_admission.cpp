@@ -252,7 +252,7 @@ void SiteAdmission::regulate_load(TimePoint now, LoadSample sample) {
     estimator_.set_renderer_count_max(site_.renderer_pool->get_renderer_count_max());
   }
   if (find_delivery_failure(sample) == SlowCause::egress) {
-    congestion_.record_socket_saturation();
+    congestion_.record_socket_saturation(now);
   }
   congestion_.record_loss(now, table.compute_median_loss_share());
   sample.host.overflow_byte_count = std::max(

@@ -59,6 +59,12 @@ TEST_F(CongestionDetection, ignores_the_falling_loss_after_an_outage) {
   EXPECT_EQ(trial_time, 0s);
 }
 
+TEST_F(CongestionDetection, tests_a_loss_that_remains_after_an_outage) {
+  record_losses(200ms, 1, 1);
+  record_losses(3s, 0.55, 0.05);
+  EXPECT_GT(trial_time, 0s);
+}
+
 TEST_F(CongestionDetection, counts_the_remaining_loss_as_an_overflow_only_briefly) {
   record_losses(3s, 0.8, 0.1);
   record_losses(60s, 0.1, 0.1);

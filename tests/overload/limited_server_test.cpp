@@ -605,19 +605,10 @@ INSTANTIATE_TEST_SUITE_P(Faults, PathRateDip,
                          testing::Combine(testing::Values(10, 30, 60), testing::Values(130, 180),
                                           testing::Values(2, 4, 12)));
 INSTANTIATE_TEST_SUITE_P(NearOutages, PathRateDip,
-                         testing::Combine(testing::Values(2), testing::Values(130, 180), testing::Values(3, 12)));
+                         testing::Combine(testing::Values(2), testing::Values(130, 180), testing::Values(2, 3, 12)));
 
 TEST_P(PathRateDip, frame_rates_return_within_15_s) {
   EXPECT_GE(measure_frame_rate_after_dip(), ticks_per_second - 1);
-}
-
-using PathRateDipKnownIssue = PathRateDip;
-
-INSTANTIATE_TEST_SUITE_P(NearOutages, PathRateDipKnownIssue, testing::Values(std::tuple(2, 180, 2)));
-
-TEST_P(PathRateDipKnownIssue, frame_rates_return_after_a_dip_that_starts_no_trial) {
-  const double frames_per_s = measure_frame_rate_after_dip();
-  EXPECT_KNOWN_FAILURE(EXPECT_GE(frames_per_s, ticks_per_second - 1));
 }
 
 TEST_F(LimitedServer, known_issue_path_that_is_too_slow_without_repairs_is_not_flooded) {
@@ -631,7 +622,7 @@ TEST_F(LimitedServer, known_issue_path_that_is_too_slow_without_repairs_is_not_f
   EXPECT_KNOWN_FAILURE(EXPECT_LT(load_ratio, 1.5));
 }
 
-TEST_F(LimitedServer, known_issue_path_with_a_queue_of_600_ms_is_not_flooded_15_s_after_a_dip) {
+TEST_F(LimitedServer, a_path_with_a_queue_of_600_ms_is_not_flooded_15_s_after_a_dip) {
   scenario = create_street(1, 60);
   add_players(scenario, 12, 0, 0);
   const auto measure_load_ratio = [&](Duration queue_delay_max) {
@@ -658,7 +649,7 @@ TEST_F(LimitedServer, known_issue_path_with_a_queue_of_600_ms_is_not_flooded_15_
   EXPECT_LT(measure_load_ratio(50ms), 1.5);
   const double load_ratio = measure_load_ratio(600ms);
   RecordProperty("load_ratio", std::to_string(load_ratio));
-  EXPECT_KNOWN_FAILURE(EXPECT_LT(load_ratio, 1.5));
+  EXPECT_LT(load_ratio, 1.5);
 }
 
 TEST_F(LimitedServer, known_issue_repairs_do_not_multiply_the_load_of_a_path_with_few_sessions) {

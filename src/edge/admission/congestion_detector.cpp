@@ -26,6 +26,9 @@ constexpr Duration failed_trial_backoff = 60s;
 /// delivered share has exceeded its minimum by this ratio for improvement_time_min.
 constexpr double improved_delivery_ratio = 1.3;
 constexpr Duration improvement_time_min = 1s;
+/// A loss above this share counts as a failed trial. It may pass too quickly to start one, and leave its repairs
+/// behind.
+constexpr double outage_loss_share = 0.9;
 /// Keeps the noise of a constant radio loss from raising the reference loss.
 constexpr Duration mean_loss_time_constant = 1s;
 /// Long enough for a lasting overload. It must end, since the loss includes that of the radios.
@@ -94,7 +97,10 @@ void CongestionDetector::update_reference_loss(TimePoint now, double loss_share)
   mean_loss_share_ += (loss_share - mean_loss_share_) * to_seconds(interval) / to_seconds(mean_loss_time_constant);
   if (now - congestion_memory >= reference_loss_time_) {
     reference_loss_share_ = 0;
-    return;
+    if (loss_share < outage_loss_share || now - trial_time < saturation_time_) {
+      return;
+    }
+    reference_loss_share_ = loss_share;
   }
   reference_loss_share_ = std::max(reference_loss_share_, mean_loss_share_);
   if (reference_loss_share_ > heavy_loss_share && !has_delivery_improved(loss_share, reference_loss_share_)) {

@@ -12,7 +12,10 @@ class CongestionDetector {
   /// loss_share is that of the median session.
   void record_loss(TimePoint now, double loss_share);
   /// A saturated socket explains the loss, so its fall does not repeat a trial.
-  void record_socket_saturation() { reference_loss_time_ = distant_past; }
+  void record_socket_saturation(TimePoint now) {
+    reference_loss_time_ = distant_past;
+    saturation_time_ = now;
+  }
 
   [[nodiscard]] bool should_withhold_repairs() const { return trial_end_time_ != never; }
   /// Returns the share of the sent bytes that count as an overflow of the link. It is 0 except just after a trial.
@@ -36,6 +39,7 @@ class CongestionDetector {
   /// The highest loss since the start of the recent trials, and when a trial last ended or the loss was last near it.
   double reference_loss_share_ = 0;
   TimePoint reference_loss_time_ = distant_past;
+  TimePoint saturation_time_ = distant_past;
   double mean_loss_share_ = 0;
   TimePoint sample_time_ = distant_past;
 };
