@@ -6,6 +6,7 @@
 #include "cli/fatal_error.h"
 #include "cli/standard_streams.h"
 #include "commands/lab_commands.h"
+#include "daemon/renderer_threads.h"
 #include "emulation/network_emulation.h"
 #include "protocol/errors.h"
 
@@ -54,9 +55,7 @@ int run_command(int argc, char** argv, const Game& game) {
   return context.exit_status;
 }
 
-}  // namespace
-
-int run_command_line(int argc, char** argv, const Game& game) {
+int run_guarded_command(int argc, char** argv, const Game& game) {
   try {
     reserve_standard_descriptors();
     const int exit_status = run_command(argc, argv, game);
@@ -67,6 +66,16 @@ int run_command_line(int argc, char** argv, const Game& game) {
   } catch (const std::exception& error) {
     return report_error(error, failure_status);
   }
+}
+
+}  // namespace
+
+int run_command_line(int argc, char** argv, const Game& game) {
+  const int exit_status = run_guarded_command(argc, argv, game);
+  if (has_abandoned_renderer_threads()) {
+    std::_Exit(exit_status);
+  }
+  return exit_status;
 }
 
 }  // namespace twinrender

@@ -76,24 +76,25 @@ std::vector<DatagramSender*> get_senders(std::deque<WorkerLoop>& workers) {
 
 class EdgeDaemon {
  public:
-  EdgeDaemon(const ClusterConfig& cluster, const EdgeConfig& config, const Game& game, const NodeExtension& extension)
+  EdgeDaemon(const ClusterConfig& cluster, const EdgeConfig& config, const std::shared_ptr<const Game>& game,
+             const NodeExtension& extension)
       : cluster_(cluster),
         config_(config),
         settings_(make_settings(cluster, config)),
-        is_codec_lossless_(create_game_codec(game, settings_.codec_name)->is_lossless()),
+        is_codec_lossless_(create_game_codec(*game, settings_.codec_name)->is_lossless()),
         stream_format_(
             fmt::format("codec={:?} and frames of {}x{} px",
                         settings_.codec_name.empty() ? game.get_profile().default_codec_name : settings_.codec_name,
                         game.get_profile().frame_format.width, game.get_profile().frame_format.height)),
         recorder_(config.load_log_path),
-        host_monitor_(config),
+        host_monitor_(config, game),
         local_node_(get_tls_files(cluster.keys_directory, edge_role), 0, cluster.name),
         log_(json{{"site_id", settings_.site.id}}),
         hooks_(extension({cluster, &config, local_node_, log_})),
         signals_(local_node_.io_context),
         workers_(open_workers(config, hooks_)),
         feed_network_(local_node_, log_),
-        node_(Clock::now(), settings_, game, get_senders(workers_), feed_network_, random_),
+        node_(Clock::now(), settings_, *game, get_senders(workers_), feed_network_, random_),
         report_time_(Clock::now() + report_interval),
         admin_server_(resolve_own_address(config.admin_address), load_admin_secret(cluster.keys_directory),
                       make_routes()) {}
@@ -319,7 +320,7 @@ void run_edge_daemon(const ClusterConfig& cluster, std::string_view site_id, con
       std::min(replica_heap_size + config.settings.max_sessions * heap_size_per_session, reserved_heap_size_max),
       Clock::now() + heap_reservation_timeout);
   check_edge_start(config.settings, game);
-  EdgeDaemon(cluster, config, *scale_game(game, config.settings.frame_scale), extension).run();
+  EdgeDaemon(cluster, config, scale_game(game, config.settings.frame_scale), extension).run();
 }
 
 }  // namespace twinrender

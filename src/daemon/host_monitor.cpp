@@ -13,11 +13,12 @@ constexpr double payload_bytes_per_mbit = 0.92 * 1e6 / 8;
 
 }  // namespace
 
-HostMonitor::HostMonitor(const EdgeConfig& config)
+HostMonitor::HostMonitor(const EdgeConfig& config, std::shared_ptr<const Game> game)
     : core_count_(measure_core_count()),
       link_mbit_per_s_(config.egress_mbit_per_s > 0
                            ? config.egress_mbit_per_s
-                           : find_link_mbit_per_s(resolve_own_address(config.get_bind_address()))) {}
+                           : find_link_mbit_per_s(resolve_own_address(config.get_bind_address()))),
+      renderer_threads_(std::move(game)) {}
 
 void HostMonitor::reload_limits() {
   core_count_ = measure_core_count();

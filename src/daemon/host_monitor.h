@@ -11,7 +11,7 @@ namespace twinrender {
 /// Supplies an edge's admission with the measurements of its process and its sockets, and runs its renderers.
 class HostMonitor final : public EdgeHost {
  public:
-  explicit HostMonitor(const EdgeConfig& config);
+  HostMonitor(const EdgeConfig& config, std::shared_ptr<const Game> game);
 
   /// Precedes the calls of EdgeHost's functions, which workers outlives.
   void set_workers(std::deque<WorkerLoop>& workers) { workers_ = &workers; }

@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <sched.h>
 
+#include <atomic>
 #include <thread>
 
 #include "daemon/child_process_meter.h"
@@ -15,6 +16,11 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration child_search_interval = 1s;
+
+std::atomic<bool>& get_abandonment_flag() {
+  static std::atomic<bool> flag = false;
+  return flag;
+}
 
 /// What one thread shares with its executor.
 struct ThreadState {
@@ -36,6 +42,7 @@ struct RendererThreads::SharedState {
     memory = measured;
   }
 
+  std::shared_ptr<const Game> game;
   std::mutex mutex;
   std::condition_variable thread_ended;
   std::size_t thread_count = 0;
@@ -120,14 +127,23 @@ class RendererThreads::Thread final : public RendererExecutor {
   std::shared_ptr<ThreadState> state_ = std::make_shared<ThreadState>();
 };
 
-RendererThreads::RendererThreads(Duration exit_timeout)
+RendererThreads::RendererThreads(std::shared_ptr<const Game> game, Duration exit_timeout)
     : exit_timeout_(exit_timeout), state_(std::make_shared<SharedState>()) {
+  state_->game = std::move(game);
   reload_memory();
 }
 
 RendererThreads::~RendererThreads() {
   std::unique_lock lock(state_->mutex);
-  state_->thread_ended.wait_for(lock, exit_timeout_, [this] { return state_->thread_count == 0; });
+  if (state_->thread_ended.wait_for(lock, exit_timeout_, [this] { return state_->thread_count == 0; })) {
+    state_->game.reset();
+  } else {
+    get_abandonment_flag() = true;
+  }
+}
+
+bool has_abandoned_renderer_threads() {
+  return get_abandonment_flag();
 }
 
 std::unique_ptr<RendererExecutor> RendererThreads::start_thread(std::unique_ptr<RendererDriver> driver) {

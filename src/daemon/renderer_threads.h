@@ -9,8 +9,9 @@ namespace twinrender {
 /// it, and only a thread can be left behind in a call that never returns. Thread-safe.
 class RendererThreads {
  public:
-  /// The destructor waits for at most exit_timeout until the threads have ended, and leaves the others running.
-  explicit RendererThreads(Duration exit_timeout = 5s);
+  /// The threads keep game alive. The destructor waits for at most exit_timeout until they have ended, and abandons
+  /// the others.
+  explicit RendererThreads(std::shared_ptr<const Game> game, Duration exit_timeout = 5s);
   RendererThreads(const RendererThreads&) = delete;
   RendererThreads& operator=(const RendererThreads&) = delete;
   ~RendererThreads();
@@ -28,5 +29,8 @@ class RendererThreads {
   Duration exit_timeout_;
   std::shared_ptr<SharedState> state_;
 };
+
+/// True if a thread may still run the game's code. The process must then end without running destructors.
+[[nodiscard]] bool has_abandoned_renderer_threads();
 
 }  // namespace twinrender

@@ -3,6 +3,7 @@
 //   TEST_RULES=declared     The same change as rules version 2.
 //   TEST_RULES=newest       Version 2 without its predecessor.
 //   TEST_MIGRATION_MS       The migration to version 2 takes this much longer.
+//   TEST_LOAD_MS            Renderers are pooled, and each creation takes this much longer.
 //   TEST_SYNC_DELAY_MS      fdatasync takes this much longer.
 //   TEST_SYNC_BLOCK_PATH    fdatasync blocks while this file exists.
 //   TEST_CLOCK_STEP_PATH    The wall clock is a minute ahead while this file exists.
@@ -10,6 +11,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <thread>
 
 #include "creatures/creatures_game.h"
@@ -81,8 +83,24 @@ class DeclaredBonusRules final : public BonusRules {
 
 class BonusGame final : public ForwardingGame {
  public:
-  using ForwardingGame::ForwardingGame;
+  explicit BonusGame(const Game& game) : ForwardingGame(game) {
+    profile_.has_inline_renderers = load_time_.count() == 0;
+  }
+  BonusGame(const BonusGame&) = delete;
+  BonusGame& operator=(const BonusGame&) = delete;
+  ~BonusGame() override {
+    if (load_count_ > 0) {
+      std::abort();
+    }
+  }
 
+  [[nodiscard]] const GameProfile& get_profile() const override { return profile_; }
+  [[nodiscard]] std::unique_ptr<Renderer> create_renderer(const RendererSettings& settings) const override {
+    ++load_count_;
+    std::this_thread::sleep_for(load_time_);
+    --load_count_;
+    return get_game().create_renderer(settings);
+  }
   [[nodiscard]] const GameLogic& get_logic() const override {
     if (mode_ == "declared" || mode_ == "newest") {
       return declared_rules_;
@@ -91,6 +109,9 @@ class BonusGame final : public ForwardingGame {
   }
 
  private:
+  GameProfile profile_ = get_game().get_profile();
+  std::chrono::milliseconds load_time_ = get_duration_variable("TEST_LOAD_MS");
+  mutable std::atomic<int> load_count_ = 0;  ///< In progress.
   std::string mode_ = get_variable("TEST_RULES");
   BonusRules bonus_rules_{get_game().get_logic()};
   DeclaredBonusRules declared_rules_{get_game().get_logic()};

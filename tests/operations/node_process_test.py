@@ -97,6 +97,18 @@ class NodeProcessTest(ProcessFixture):
         self.start_node("a")
         self.wait_until_ready("a")
 
+    def test_an_edge_stops_cleanly_during_a_long_renderer_load(self) -> None:
+        edge = self.start_node("a", TEST_LOAD_MS="600000")
+
+        def is_loading() -> bool:
+            with contextlib.suppress(OSError):
+                return any(path.read_text() == "renderer\n" for path in Path(f"/proc/{edge.pid}/task").glob("*/comm"))
+            return False
+
+        wait_until(is_loading)
+        edge.terminate()
+        self.assertEqual(edge.wait(TIMEOUT_S), 0)
+
 
 if __name__ == "__main__":
     unittest.main()

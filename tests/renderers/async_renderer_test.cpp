@@ -1,5 +1,6 @@
 // Frames that complete after their tick, and the resources that their renderers report.
 #include "renderers/engine_fixture.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -61,6 +62,23 @@ TEST_F(AsyncFrames, an_overloaded_worker_leaves_a_third_of_its_sessions_unaffect
   cluster->get_site("s1").set_frame_cost(2ms);
   cluster->advance_time(600ms);
   EXPECT_GE(count_unaffected_players(400ms), 12 / 3);
+}
+
+TEST_F(AsyncFrames, known_issue_a_sudden_overload_of_the_device_leaves_a_third_of_the_sessions_unaffected) {
+  frame_usage.device_time = 1ms;
+  frame_hook = [this, idle_time = Duration{}](auto&&...) mutable {
+    idle_time = std::max(idle_time, cluster->get_time()) + frame_usage.device_time;
+    frame_latency = idle_time - cluster->get_time();
+    return true;
+  };
+  start_with_players(1, 12);
+  ASSERT_EQ(count_unaffected_players(1s), 12);
+  frame_usage.device_time = 2ms;
+  cluster->advance_time(600ms);
+  const std::int64_t unaffected_count = count_unaffected_players(400ms);
+  EXPECT_KNOWN_FAILURE(EXPECT_GE(unaffected_count, 12 / 3));
+  cluster->advance_time(3s);
+  EXPECT_GE(count_unaffected_players(1s), 12 / 3);
 }
 
 TEST_F(AsyncFrames, a_burst_of_due_ticks_waits_for_the_renderer_while_it_has_slack) {

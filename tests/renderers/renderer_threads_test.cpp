@@ -74,7 +74,7 @@ class RendererThreadsTest : public testing::Test, private ForwardingGame, privat
   mutable std::set<std::thread::id> thread_ids;
   mutable std::atomic<int> destruction_count = 0;
   Mailbox<RendererFailure> failures{8};
-  std::optional<RendererThreads> threads{std::in_place, 60s};
+  std::optional<RendererThreads> threads{std::in_place, nullptr, 60s};
   std::optional<RendererPool> pool;
 
  private:
