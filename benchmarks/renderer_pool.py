@@ -51,7 +51,7 @@ def run_street(program: Path, directory: Path, site_count: int, routes: Sequence
 
 
 def measure_handovers(program: Path, directory: Path) -> tuple[Figures, bool]:
-    routes = [(0.2 * index, 5 * (index % 2), 5 * (1 - index % 2)) for index in range(44)]
+    routes = [(0.2 * index, 5 * (index % 2), 5 * (1 - index % 2)) for index in range(48)]
     report = run_street(program, directory, 6, routes, 65)
     figures = {name: report[name] for name in ("handover_count", "handover_cancelled_count", "frozen_handover_count",
                                                "freeze_p99_ms", "missed_refreshes_percent", "pose_age_p99_ms")}

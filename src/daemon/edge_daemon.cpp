@@ -84,8 +84,8 @@ class EdgeDaemon {
         is_codec_lossless_(create_game_codec(*game, settings_.codec_name)->is_lossless()),
         stream_format_(
             fmt::format("codec={:?} and frames of {}x{} px",
-                        settings_.codec_name.empty() ? game.get_profile().default_codec_name : settings_.codec_name,
-                        game.get_profile().frame_format.width, game.get_profile().frame_format.height)),
+                        settings_.codec_name.empty() ? game->get_profile().default_codec_name : settings_.codec_name,
+                        game->get_profile().frame_format.width, game->get_profile().frame_format.height)),
         recorder_(config.load_log_path),
         host_monitor_(config, game),
         local_node_(get_tls_files(cluster.keys_directory, edge_role), 0, cluster.name),

@@ -1,0 +1,71 @@
+# Pooled renderers on their own threads
+
+## Problem
+
+A worker created, called and destroyed its sessions' renderers itself, or waited for a thread that did. A study of 0.5.2 with an OpenGL ES game
+and Godot found, on real processes:
+
+| Trigger | 0.5.2 |
+| --- | --- |
+| Fences of 4, 6 and 8 ms | 3, 2 and 1 sessions per worker, on an idle CPU |
+| One hung renderer on the first of four workers | All 11 other players froze. |
+| A load of 3 s | Recoveries of 3.1 s and joins of 6.1 s |
+| An edge's start | Workers + 4 loads: 204 s with 64 workers |
+| Engine processes with 4 ms of CPU time per frame, on two cores | All 16 players were admitted, and missed half their refreshes. |
+
+These figures are carried over, and were not repeated on 0.5.2.
+
+## Decisions
+
+**One thread per renderer, for both interfaces.** A graphics context belongs to the thread that creates it, and only a thread can be left behind in
+a call that never returns. A synchronous `Renderer` is then an asynchronous one that completes within its call, so released games get the same isolation
+without a change. Not built: calling `AsyncRenderer` on the worker, which saves a copy of the scene and a thread switch but trusts the game never to block;
+and a shared thread pool, which a few hung calls would exhaust.
+
+**The game declares inline renderers.** `RendererFactory` guessed from creation times, and [guessed wrong](bugs/edge/pooled-renderers-on-the-worker.md) whenever a
+later call was slower. No measurement predicts a hang, so the safe mode is the default.
+
+**The renderer pushes.** It reports completions, failures and usage to a listener, which wakes the worker. Polling would add up to 4 ms to each frame. Creation
+and reset simply block, so the interface has no loading state.
+
+**Loads belong to the pool, not to a request.** [The plain queue](bugs/edge/cpu-bound-renderer-creation.md) failed for three reasons: recoveries waited behind it,
+clients that timed out left their loads unused, and the loads' CPU time counted as the cost of frames. Now recoveries take a reserve, every load ends in the pool, and its
+CPU time is subtracted. Loads overlap by the ratio of their CPU time to the shortest load's duration. The latest duration would include waiting for a core, and so allow ever more loads.
+Running loads at idle priority was rejected: an unprivileged thread cannot return from it, and engine processes would inherit it.
+
+**48 spare renderers.** An idle edge cannot know its neighbors' load. The goal was the 24 players of a dead server, and as many again serve joins and handovers
+while loads replace them. Capacity and memory bound the number for heavy engines.
+
+**Child processes are measured.** A released game that starts its own engine process reports nothing, so the renderer's thread reads its descendants' CPU clocks. The
+machine's total CPU time was not used, since it includes other tenants.
+
+## What the first version got wrong
+
+Each was found by a measurement, and each gain is that of the change alone. The figures are simulated: 30 players, 150 handovers, 0.1% loss.
+
+**Clients must know the latency.** An inline renderer's time is part of the measured round trip. A pooled one's was not, and came out of the slack. The edge now
+states the median of 15 frames. Hiding it in the echoed time was rejected, since the client would take the path for a long one and add 22 ms.
+
+| Latency | Missed refreshes | Predicted frames | Pose age p99 |
+| --- | --- | --- | --- |
+| 4 ms | 0.009% → 0 | 1.0% → 0 | 52 → 36 ms |
+| 8 ms | 0.081% → 0 | 13% → 0 | 136 → 36 ms |
+| 16 ms | 0.40% → 0 | 72% → 0 | 136 → 52 ms |
+| 40 ms | 4.4% → 0.21%, and no handover completed before | 0 → 3% | 69 → 136 ms |
+
+With less slack, clients ask for more protection: the tiny game's frames grew from 617 to about 850 bytes, already at 4 ms.
+
+**A due tick must wait for a buffer.** Dropping it lost every tick beyond the third after a stall that the slack covered. With stalls of 70 ms, 0 of 4 players were unaffected,
+and now 4 are. At 40 ms of latency and 1% loss, missed refreshes fell from 4.7% to 0.006%, and frozen handovers from 87 to 0.
+
+**Submissions need pacing.** Submitting is cheap, so an overloaded worker submitted every due frame, and `FrameQueue` chose nothing. At 144% load, 0 of 12 players were unaffected;
+with `EncodingPacer`, 7 were, and 5 after the change above. Its first version encoded all completed frames before it submitted any, so worker and renderers took turns, and a
+fence of 4 ms cost 17% of the frames.
+
+**An edge crashed when it stopped during a long load**, because `main` destroyed the game under the thread. A reviewing model found it. The process now ends without destructors in that case.
+
+## Open
+
+If pooled renderers overload their cores or their device, all sessions are late until frame rates are lowered, after 1.1 s
+(`AsyncFrames.known_issue_a_sudden_overload`). One controller on the deadline margin should replace `EncodingPacer`, `CpuPacer` and the detectors.
+Encoders still run, and are created and destroyed, on the worker, since a `StreamCodec` belongs to one thread. `simulate` uses only inline renderers.
