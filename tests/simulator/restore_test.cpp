@@ -68,6 +68,18 @@ TEST_P(Restore, rolls_back_an_application_that_restarted_after_the_copy) {
 
 INSTANTIATE_TEST_SUITE_P(Simulation, Restore, testing::Values(RestoreMethod::backup, RestoreMethod::cold_copy));
 
+TEST(ColdCopy, is_joined_by_an_edge_that_started_with_the_former_id_while_the_logic_tier_was_down) {
+  SimulatedCluster cluster(create_street(1, 30), get_tiny_game());
+  restore_disks(cluster, take_cold_copy(cluster), 0s);
+  cluster.advance_time(2s);
+  const TierCopy copy = take_cold_copy(cluster);
+  SimulatedEdge& edge = cluster.get_site("s1");
+  edge.crash();
+  edge.start();
+  restore_disks(cluster, copy, 0s);
+  EXPECT_TRUE(cluster.run_until([&] { return edge.get_statistics().is_ready; }, 5s));
+}
+
 TEST(ColdCopy, ends_a_running_client_if_no_edge_remembers_its_ticks) {
   Scenario scenario = create_street(2, 30);
   add_player(scenario, 0, 20);

@@ -15,7 +15,8 @@ namespace twinrender {
 class ClusterChoice {
  public:
   explicit ClusterChoice(std::size_t feed_node_count, std::uint64_t configured_id = 0)
-      : feed_node_count_(feed_node_count), configured_id_(configured_id) {}
+      : feed_node_count_(feed_node_count),
+        cluster_id_(configured_id != 0 ? std::optional(configured_id) : std::nullopt) {}
 
   void follow_successor(std::uint64_t predecessor_id, std::uint64_t successor_id) {
     if (cluster_id_ == predecessor_id) {
@@ -29,9 +30,7 @@ class ClusterChoice {
                      const std::vector<std::uint64_t>& aliases = {}) {
     answers_[connection_id] = cluster_id;
     first_answer_time_ = std::min(first_answer_time_, now);
-    if (!cluster_id_ && configured_id_ != 0) {
-      cluster_id_ = cluster_id == configured_id_ ? std::optional(cluster_id) : std::nullopt;
-    } else if (!cluster_id_) {
+    if (!cluster_id_) {
       const std::size_t count = count_answers(cluster_id);
       const bool is_final = answers_.size() >= feed_node_count_ || now - first_answer_time_ >= answer_timeout;
       const bool is_most_common =
@@ -50,9 +49,8 @@ class ClusterChoice {
   [[nodiscard]] const std::optional<std::uint64_t>& get_cluster_id() const { return cluster_id_; }
   /// Returns whether the connection's last answer named another cluster.
   [[nodiscard]] bool is_foreign(ConnectionId connection_id) const {
-    const std::uint64_t own_id = cluster_id_.value_or(configured_id_);
     const auto answer = answers_.find(connection_id);
-    return own_id != 0 && answer != answers_.end() && answer->second != own_id;
+    return cluster_id_ && answer != answers_.end() && answer->second != *cluster_id_;
   }
   /// Returns the cluster of each foreign connection.
   [[nodiscard]] std::map<ConnectionId, std::uint64_t> list_foreign_nodes() const {
@@ -70,7 +68,6 @@ class ClusterChoice {
   }
 
   std::size_t feed_node_count_;
-  std::uint64_t configured_id_;
   std::map<ConnectionId, std::uint64_t> answers_;
   TimePoint first_answer_time_ = never;
   std::optional<std::uint64_t> cluster_id_;
