@@ -28,12 +28,12 @@ No loss and no deadlock. Unless stated, the exhaustive rows have four voters, th
 | Exhaustive | States |
 | --- | --- |
 | Four, five and six voters | 46,620, 153,298 and 458,657 |
-| Two elections | 2,503,663 |
+| Two elections | 2,572,230 |
 | Five entries | 1,197,042 |
 | Two clones, four entries | 2,866,779 |
-| Two snapshot copies or commit notices | 706,724 |
-| A restart, with or without a torn write | 19,156,879 |
-| Five voters and removals | 1,742,902 |
+| Two snapshot copies or commit notices | 721,131 |
+| A restart, with or without a torn write | 19,338,503 |
+| Five voters and removals | 1,650,847 |
 | An addition | 1,283,062 |
 | `recover` from survivors that share two voters with every quorum | 436,175 |
 

@@ -5,4 +5,8 @@
 - 15501306: an input created 0.3 s after a restore is never acknowledged. The client's session ends with `session_rolled_back`, so the checker may be wrong.
 - 15000434: a player has no frame for 3.3 s, which is 0.7 s beyond its limit.
 
-**Open.** Neither cause was traced, and no fix was tried. `SeedKnownIssue.*` shows both.
+**Cause.** The same in both, from the logs of 25d9a97. A voter resumed from a pause of over 2.5 s while the leader was unreachable and two edges had restarted.
+Its gate awaited the reports of the former edge processes, so nobody led until the third voter returned. The checker was right.
+
+**Result.** [No gate awaits an edge any more](../../quorums.md). Four voters continue, and three wait for the third, which now counts as an outage.
+`InactiveVoter.*` scripts both cases, since a seed changes with every change of timing.

@@ -1,0 +1,57 @@
+# Testing the quorums against rollbacks
+
+**Problem.** The simulator could only restart a process on an old disk, so every rollback passed through the rejoin gate. A leader that continues
+within its term, which is what the [quorums](quorums.md) exist for, could not be drawn. A reviewer (a model) who wrote none of the consensus code did this work.
+
+## Copying a running process
+
+| Option | Result |
+| --- | --- |
+| A copy constructor for `LogicNode` | Rejected unbuilt: libraft's state is opaque. |
+| **Record a process's inputs, and replay them into a new node** | Chosen. A replay must send as many bytes as the original did. A seed costs 0.6 s of CPU, as before. |
+| Hide the rollback by shifting the recorded times | Rejected unbuilt: a changed timestamp can change the replay. |
+| **Rewind both clocks, and shift the peers' timestamps from then on** | Chosen. The detectors stay enabled, and notice nothing. |
+| Checkpoint real processes with Debian's CRIU 3.17 | It fails on the test kernel's vDSO. A real leader's fork within its term is therefore untested. |
+
+The outage definition now follows the quorum and the gate, in code that shares nothing with the product. It excuses one wait that the design implies: after a leader's rollback,
+two of six voters can hold each branch, so that an election needs all five others.
+
+## Planted bugs
+
+Failures among seeds 1 to 100 at ed90032, without seed 45, which failed anyway: no hash in appends 21, longest branch wins 4, no confirmation 3, and 12 for a majority of five
+voters (not corrected for that seed). No hash in replies was found by none, until a rollback's partition could be one-way. No seed finds a missing joint quorum, so that is no planted bug;
+`consensus_test` and the [model](quorum-model.md) cover it and the gate's rules on terms.
+
+## Batches
+
+No batch lost an acknowledged input.
+
+| Commit | Voters: first seed, count | Failures |
+| --- | --- | --- |
+| 9ce3e4d | 4: 1, 300. 6: 1, 300. 3: 1, 150. 5: 1, 150. | 5 stops: three of A, one of B, one of C |
+| bb1628f | 4: 1000, 700. 6: 1000, 500. | 3 of A |
+| 392ac10 | 4: 40000, 1,500. 6: 10000, 1,500. 5: 20000, 800. 3: 30000, 800. | 15 on four voters, and D. We opened four of the 15: two look like A, and two have inputs unacknowledged after a cold copy without `recover` and were not traced. Of the other 11, all have an empty disk. |
+| b148494 | 4: 100000, 1,500. 6: 200000, 1,200. 3: 300000, 800. 5: 400000, 600. | E and F |
+BATCHROWS
+
+| | Cause | State |
+| --- | --- | --- |
+| A | Beside a dead voter, one of four with an empty disk never got the cluster id, which needed three replies. | Fixed |
+| B | A leader that was rolled back by 4 s led for good: its followers had compacted their logs, saw no divergence and kept answering. | Fixed |
+| C | After a fork, the gate chose the longest branch, and a node with commits on the other one looped. | Fixed |
+| D | Seed 30539 on three voters stops while one is isolated, just after the duplicate of another has stopped. The third probably took the duplicate's other clock for lost time, and entered the gate. | Open, not confirmed |
+| E | Seed 300403: the simulator emptied a learner that held the only recovered log. | Fixed in the simulator |
+| F | [An edge never followed a recovery](bugs/restore/edge-started-before-a-recovery.md). | Fixed |
+
+## Real processes
+
+Each node ran in its own network namespace. Four clients recorded their acknowledgements, and every frame's digest of taps was checked against them. All runs shared a busy machine.
+
+| Trial | Result |
+| --- | --- |
+| Four and six voters; leader and follower; an old disk, a paused image of 2.2 s and of 5 s, and a running clone; then only lagging voters and no edge in reach | 17 of 17 runs lost nothing, committed nothing in the partition, and resumed within 0.4 s of its end. An image is the original process, while a second one on a copy of its directory acknowledges. |
+| Six voters in three zones with round trips of 10, 20 and 30 ms, one edge down; a zone is lost | No missed refresh in 3 of 4 runs. The fourth missed 6 of 1,082, while its clients overslept 3 and the emulated router lagged by 27 ms. Four more runs with 26 to 37% of stolen CPU time missed 0 to 9 more than they overslept. |
+| Then a further voter pauses or reboots for 3 s | Play resumed 0.56 to 0.71 s after its return, in 8 of 8 runs. 25d9a97 never resumed, in one run. |
+| A power loss, and the leader never returns | Play resumed after 1.7 s. |
+| Two or three never return, and two survivors lag by 2 s | `recover` lost nothing, and play resumed 0.7 s after the start. |
+| Four never return | `recover` named the possible loss and refused `--confirm`. After `--accept-data-loss`, every client got `session_rolled_back`. |
