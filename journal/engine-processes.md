@@ -45,3 +45,35 @@ over loopback TCP. Godot runs with `--fixed-fps 60 --disable-render-loop`, and d
 
 The first pictures showed a twin's particles flying three times as high as the source's. The scene had used `preprocess`, and now
 simulates 60 ticks before it reports that it is ready. The gate had accepted that twin, as a mask allows.
+
+## Runs
+
+All used the installed package on four cores of a 32-core virtual machine whose other cores were saturated.
+
+Godot at 256x144 px with `inter`: six players shuttle for 110 s between two sites 222 m apart, 9 s per ride, on the reference link. The
+first run predates the client's allowance for render latency.
+
+| Game | Stolen CPU | Completed | Frozen | Freeze p99, ms | Missed | Predicted | Load generator's lag p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Godot | 11.8% | 54 of 54 | 13 | 83 | 0.39% | 98% | 10 |
+| Godot | 26.4% | 53 of 53 | 46 | 133 | 5.66% | 95% | 20 |
+| Godot | 6.5% | 54 of 54 | 3 | 17 | 0.09% | 63% | 9 |
+| Godot | 7.7% | 54 of 54 | 4 | 17 | 0.38% | 97% | 11 |
+| Stand-in, at the same time | 7.7% | 54 of 54 | 5 | 33 | 0.13% | 51% | 12 |
+
+The stand-in game froze as often, so these runs cannot separate Godot's freezes from the machine's.
+
+The study's overload was repeated with an engine that uses this interface: 16 players, two cores, 24 workers and 4 ms per frame.
+
+| Stolen CPU | Admitted | Missed refreshes |
+| --- | --- | --- |
+| 2.5% | 5 | 1.2% |
+| 3.1% | 6 | 0.8% |
+| 16.2% | 6 | 4.2% |
+| 23.6% | 6 | 19.7% |
+| 25.1% | 6 | 26.7% |
+
+Six sessions need 72% of two cores, so admission leaves no room for a quarter of stolen time.
+
+Its hung engine was repeated once: `SIGSTOP` to one of 12 engines on four workers froze none of the other 11 players. The study's
+timings of Godot were not repeated.
