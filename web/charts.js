@@ -4,6 +4,7 @@ const chartHeight = 170;
 const chartMargin = { left: 46, right: 14, top: 16, bottom: 22 };
 const histogramBinCountMax = 60;
 const labeledBandCountMax = 20;
+const labelGap = 4;
 
 // Returns the multiples of 1, 2 or 5 times a power of ten that cover 0 to maximum in at most about stepCount steps.
 function computeTicks(maximum, stepCount, stepMin = 0) {
@@ -62,14 +63,20 @@ class Plot {
       tooltip);
   }
 
-  // bands: [{start, end, color, label, tooltip}]
+  // bands: [{start, end, color, label, tooltip, isLabelInside}], by start. A label above the plot moves right to avoid
+  // the previous one.
   addBands(bands) {
-    for (const { start, end, color, label, tooltip } of bands) {
+    let labelEnd = 0;
+    for (const { start, end, color, label, tooltip, isLabelInside } of bands) {
       const x = this.scaleX(start);
       const width = Math.max(this.scaleX(end) - x, 2);
       this.addShape("rect", { class: `band ${color}`, x, y: this.top, width, height: this.bottom - this.top }, tooltip);
-      if (bands.length <= labeledBandCountMax) {
-        this.addText(x, this.top - 4, label, "start", color);
+      if (isLabelInside) {
+        this.addText(x + 3, this.top + 12, label, "start", color);
+      } else if (bands.length <= labeledBandCountMax) {
+        const labelStart = Math.max(x, labelEnd);
+        this.addText(labelStart, this.top - 4, label, "start", color);
+        labelEnd = labelStart + this.svg.lastChild.getComputedTextLength() + labelGap;
       }
     }
   }

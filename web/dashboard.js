@@ -8,13 +8,15 @@ const currentDurationS = 10;
 const refreshesPerS = 60;
 const missedShareMax = 0.0005;
 const frozenHandoverShareMax = 0.01;
+const feedLagMaxS = 0.5;
+const namedServerCountMax = 5;
 const clickDistanceMax = 10;
 // In the order of the site table.
 const siteStateColors = {
   unreachable: "failure", "not ready": "failure", slow: "warning", draining: "muted", ready: "success",
 };
 const causeColors = {
-  network: "accent", edge_late: "failure", feed: "warning", reference_lost: "secondary", client_late: "muted",
+  network: "accent", edge_late: "failure", feed: "warning", reference_lost: "secondary", client_late: "quaternary",
   edge_failed: "text", restore: "tertiary", unknown: "muted",
 };
 const scoreLabels = {
@@ -57,7 +59,8 @@ async function pollRepeatedly(poll, handleError, intervalMs) {
   }
 }
 
-function showError(message) {
+function showError(message, color = "failure") {
+  getElement("error").className = `banner ${color}`;
   getElement("error").textContent = message;
   getElement("error").hidden = !message;
 }
@@ -74,10 +77,9 @@ function listSamples(durationS, endUnixS = cluster.unix_s) {
   return cluster.history.filter(({ unix_s: time }) => time > endUnixS - durationS && time <= endUnixS);
 }
 
-// A session without an edge counts as a player without a picture only while the dashboard or the feed cannot reach an
-// edge. At other times, it may be that of a device that was switched off.
+// Any other session without an edge may be that of a device that was switched off.
 function countPlayersWithoutPicture(sample) {
-  return sample.frozen_session_count + (sample.has_unreachable_edge ? sample.unserved_session_count : 0);
+  return sample.frozen_session_count + sample.lost_session_count;
 }
 
 function isPictureLost(sample) {
@@ -88,16 +90,31 @@ function isComplete(sample) {
   return sample.has_leader && !sample.has_unreachable_edge;
 }
 
-function describeMissingData() {
+function describeFailedServers() {
+  const ids = cluster.sites.filter((site) => site.error || (site.feed_lag_s ?? Infinity) > feedLagMaxS)
+    .map((site) => site.id);
+  const remainder = ids.length > namedServerCountMax ? ` and ${ids.length - namedServerCountMax} more` : "";
+  return ids.length === 0 ? "" : `No answer or no feed: ${ids.slice(0, namedServerCountMax).join(", ")}${remainder}.`;
+}
+
+// Returns the banner's text and color. It is red only while players may lack a picture.
+function describeIncident() {
   const sample = cluster.history.at(-1);
-  if (sample.is_outage || isComplete(sample)) {
-    return "";
+  if (sample.is_outage) {
+    return [cluster.outage, "failure"];
   }
-  const missingCount = formatNumber(sample.frozen_session_count + sample.unserved_session_count);
-  return sample.has_leader
-    ? `A server does not answer or has no feed, and ${missingCount} open sessions are on no working one. ` +
-      "The figures omit their players."
-    : "No leader answers, so the number of players without a picture is unknown.";
+  if (!sample.has_leader) {
+    return ["No leader answers, so the number of players without a picture is unknown.", "failure"];
+  }
+  const lostCount = countPlayersWithoutPicture(sample);
+  const sentences = [
+    describeFailedServers(),
+    lostCount > 0 ? `${formatNumber(lostCount)} open sessions have lost their server, and the figures omit their players.`
+      : sample.has_unreachable_edge && "No open session depends on them.",
+    sample.refused_player_count > 0 &&
+      `Joins are refused: at least ${formatNumber(sample.refused_player_count)} players find the nearby servers full.`,
+  ];
+  return [sentences.filter(Boolean).join(" "), lostCount + sample.refused_player_count > 0 ? "failure" : "warning"];
 }
 
 // Returns what the players have seen during samples.
@@ -136,14 +153,14 @@ function createPlayerTiles() {
   const createTile = (label, formatValue, isBad, causes = "") => ({
     label: `${label}, ${currentDurationS} s`, value: hasReports ? formatValue(current) : "–",
     note: `${period}: ${formatValue(recent)}${causes && ` (${causes})`}` +
-      (baseColor === "success" ? "" : "; may be incomplete"),
+      (baseColor === "success" && !samples.some((sample) => sample.has_lost_reports) ? "" : "; may be incomplete"),
     color: cluster.outage || isBad(current) ? "failure" : windows.some(isBad) ? "warning" : baseColor,
   });
   const missingCount = formatNumber(latest.frozen_session_count + latest.unserved_session_count);
   return [
     { label: "Without a picture, now",
       value: cluster.outage ? "all players" : latest.unserved_session_count > 0 ? `up to ${missingCount}`
-        : isComplete(latest) || isPictureLost(latest) ? missingCount : "unknown",
+        : latest.has_leader || isPictureLost(latest) ? missingCount : "unknown",
       note: `${period}: up to ${formatNumber(recent.frozenSessionCountMax)} players in a failure`,
       color: isPictureLost(latest) ? "failure" : baseColor },
     createTile("Missed refreshes", ({ missedShare }) => formatNumber(100 * missedShare, "%", 3),
@@ -161,11 +178,15 @@ function drawClusterTiles() {
   const countSites = (state) => sites.filter((site) => site.state === state).length;
   const slowCount = sites.filter((site) => site.is_slow).length;
   const readyNodeCount = logicNodes.filter((node) => node.is_ready).length;
+  const refusedCount = cluster.history.at(-1).refused_player_count;
+  const refusedCountMax = findMaximum(listSamples(historyDurationS).map((sample) => sample.refused_player_count));
   const rates = listSamples(currentDurationS).map((sample) => sample.handovers_per_s);
   drawTiles(getElement("tiles"), [
     ...createPlayerTiles(),
     { label: "Sessions", value: formatNumber(cluster.history.at(-1).session_count),
-      note: `${formatNumber(computeSum(sites.map((site) => site.twin_count ?? 0)))} twins` },
+      note: `${formatNumber(computeSum(sites.map((site) => site.twin_count ?? 0)))} twins` +
+        (refusedCountMax > 0 ? `; joins refused to at least ${formatNumber(refusedCountMax)} players in 5 min` : ""),
+      color: refusedCount > 0 ? "failure" : refusedCountMax > 0 ? "warning" : undefined },
     { label: "Handovers per second", value: formatNumber(computeSum(rates) / rates.length),
       note: `${formatNumber(computeSum(cluster.freeze_buckets.map(({ count }) => count)))} in all` },
     { label: "Servers ready", value: `${countSites("ready")} of ${sites.length}`,
@@ -258,7 +279,7 @@ function drawSites() {
   }), cluster.flows, [
     { label: "a server drains", color: "muted" }, { label: "is slow", color: "warning" },
     { label: "is not ready or unreachable (✕: all)", color: "failure" },
-    ...player ? [{ label: "demo player", color: "secondary" }] : []]);
+    ...player ? [{ label: "demo player", color: "text" }] : []]);
   drawPlayerMarker();
 }
 
@@ -302,6 +323,16 @@ function drawConditions() {
   drawTable(getElement("conditions"), ["Node", "Condition", "Details"], rows);
 }
 
+function describeIncidentSample() {
+  const countListed = (isMatch) => formatNumber(cluster.incidents.filter(isMatch).length);
+  const recoveryCount = computeSum(Object.values(cluster.recovery_counts));
+  const frozenCount = computeSum(cluster.freeze_buckets.filter(isAboveFreezeLimit).map(({ count }) => count));
+  return `Lists ${countListed(({ kind, outcome }) => kind === "recovery" && outcome === "completed")} of ` +
+    `${formatNumber(recoveryCount)} completed recoveries and ` +
+    `${countListed(({ kind, outcome }) => kind === "handover" && ["completed", "cancelled"].includes(outcome))} of ` +
+    `${formatNumber(frozenCount)} frozen handovers since the edges started. The edges' logs have all.`;
+}
+
 function drawCluster() {
   getElement("content").hidden = false;
   getElement("update-time").textContent = `Updated ${new Date(1000 * cluster.unix_s).toLocaleTimeString("en-GB")}`;
@@ -314,6 +345,7 @@ function drawCluster() {
   drawClusterCharts();
   drawTable(getElement("logic"), ["Node", "State", "Role", "Term", "Tick", "Edges", "Rules", "Commit p99"],
     cluster.logic_nodes.map(createLogicRow));
+  getElement("incident-sample").textContent = describeIncidentSample();
   for (const name of ["incidents", "attempts"]) {
     drawTable(getElement(name),
       ["Time", "Kind", "From", "To", "Outcome", "Reason", "Freeze", "Switch after", "SSIM", "Session"],
@@ -378,7 +410,8 @@ async function pollPlayer() {
 async function pollCluster() {
   cluster = await sendRequest("api/cluster");
   getElement("content").classList.remove("stale");
-  showError(`${cluster.outage}${describeMissingData()} ${cluster.error}`.trim());
+  const [incident, color] = describeIncident();
+  showError(`${incident} ${cluster.error}`.trim(), cluster.error ? "failure" : color);
   drawCluster();
 }
 

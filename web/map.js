@@ -4,10 +4,11 @@ const mapHeight = 380;
 const mapPadding = 44;
 const labeledSiteCountMax = 30;
 const metersPerDegree = 111195;
+// The colors of warnings and failures are reserved for a server's state.
 const loadLevels = [
   { label: "load below 70%", color: "success", limit: 0.7 },
-  { label: "below 90%", color: "warning", limit: 0.9 },
-  { label: "90% or more", color: "failure", limit: Infinity },
+  { label: "below 90%", color: "tertiary", limit: 0.9 },
+  { label: "90% or more", color: "secondary", limit: Infinity },
 ];
 
 function getLoadColor(load) {

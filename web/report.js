@@ -44,7 +44,7 @@ function createMissedRefreshTile() {
   const totalCount = computeSum(report.timelines.missed_refreshes);
   const excludedCount = totalCount - report.missed_refresh_count;
   const excludedNote = excludedCount > 0 ? `${formatNumber(excludedCount)} in faults, outages and the warm-up` : "";
-  return { label: "Missed refreshes", value: formatNumber(totalCount),
+  return { label: "Missed refreshes in all", value: formatNumber(totalCount),
     note: [formatCounts(report.freezes.missed_refreshes), excludedNote].filter(Boolean).join("; ") };
 }
 
@@ -117,7 +117,7 @@ function drawTimelines() {
   const bands = events.map(({ start_s: start, end_s: end, color, action, target }, index) =>
     ({ start, end, color, label: index + 1, tooltip: `${action} ${target}` }));
   if (warmupS > 0) {
-    bands.unshift({ start: 0, end: warmupS, color: "muted", label: "warm-up" });
+    bands.unshift({ start: 0, end: warmupS, color: "muted", label: "warm-up", isLabelInside: true });
   }
   const drawSeries = (id, ...series) => drawTimeline(getElement(id),
     series.map(([name, label, color]) => ({ label, color, values: report.timelines[name] })),

@@ -50,11 +50,11 @@ std::string format_freezes_text(const FreezeBreakdown& freezes) {
   std::string text = fmt::format(
       "Missed refreshes {}\nFrozen handovers {} of {}\n", format_cause_counts_text(freezes.total.missed_refreshes),
       format_cause_counts_text(freezes.total.frozen_handovers), freezes.total.handover_count);
-  std::string_view label = "Worst freezes";
+  std::string_view label = "Worst handovers";
   for (const HandoverFreeze& freeze : freezes.worst_freezes | std::views::take(printed_freeze_count_max)) {
-    text += fmt::format("{:<17}{} ms at {} s: {} from {} to {}; {} on {}\n", std::exchange(label, ""), freeze.freeze_ms,
-                        freeze.start_s, freeze.player_id, freeze.source_site_id, freeze.destination_site_id,
-                        get_name(freeze.cause), freeze.serving_site_id);
+    text += fmt::format("{:<17}freeze of {} ms at {} s: {} from {} to {}; {} on {}\n", std::exchange(label, ""),
+                        freeze.freeze_ms, freeze.start_s, freeze.player_id, freeze.source_site_id,
+                        freeze.destination_site_id, get_name(freeze.cause), freeze.serving_site_id);
   }
   return text;
 }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "history/definitions.h"
 #include "history/freeze_report.h"
 
@@ -57,6 +59,26 @@ std::string format_guards_text(const Evaluation& evaluation) {
                         format_guard_cell(evaluation.real_conditions_guards, name));
   }
   return text;
+}
+
+std::uint64_t count_completed_recoveries(const Evaluation& evaluation) {
+  std::uint64_t count = 0;
+  for (const ReasonCount& entry : evaluation.reason_counts) {
+    count += entry.kind == AttemptKind::recovery && entry.outcome == AttemptOutcome::completed ? entry.count : 0;
+  }
+  return count;
+}
+
+/// The other figures exclude the warm-up, and the gaps of faults and outages.
+std::string format_all_gaps_text(const Evaluation& evaluation) {
+  const LongestGap& gap = evaluation.longest_gap;
+  if (gap.length_ms == 0) {
+    return "";
+  }
+  const std::vector<double>& missed_counts = evaluation.timelines.at("missed_refreshes");
+  return fmt::format("{:<17}{:.0f} ms at {} s on {}; {}. {:.0f} missed refreshes in all\n", "Longest gap",
+                     gap.length_ms, gap.time_s, gap.site_id, gap.cause,
+                     std::reduce(missed_counts.begin(), missed_counts.end()));
 }
 
 std::string serialize_value(const ReportJson& value, std::size_t indent_size) {
@@ -151,8 +173,10 @@ std::string format_figures_text(const Evaluation& evaluation) {
   text += format_line("Overlap", "p50 {} ms, p99 {} ms; extra frames p50 {}, p99 {}", "overlap_p50_ms",
                       "overlap_p99_ms", "extra_frames_p50", "extra_frames_p99");
   text += format_line("Flicker", "p99 {}, and {} with the masked effects", "flicker_p99", "frame_flicker_p99");
-  text += format_line("Recoveries", "{}, p99 {} ms, max {} ms; {} gaps in outages", "recovery_count", "recovery_p99_ms",
-                      "recovery_max_ms", "outage_gap_count");
+  text += fmt::format("{:<17}{} ungated switches\n", "Recoveries", count_completed_recoveries(evaluation));
+  text += format_line("Edge faults", "{} gaps, p99 {} ms, max {} ms; {} gaps in outages", "recovery_count",
+                      "recovery_p99_ms", "recovery_max_ms", "outage_gap_count");
+  text += format_all_gaps_text(evaluation);
   text += format_line("Players", "{} frames, {} taps, join p99 {} ms, {} join refusals", "frames_displayed",
                       "tap_count", "join_time_p99_ms", "join_refusal_count");
   for (const ReasonCount& entry : evaluation.reason_counts) {

@@ -219,6 +219,8 @@ std::string EdgeMetrics::format_metrics(const EdgeStatus& status) const {
        {"edge_outgoing_overlaps", statistics.outgoing_overlap_count, "Handovers in progress from this site."},
        {"edge_admissions_total", statistics.admitted_count, "Requests admitted."},
        {"edge_refusals_total", statistics.refused_count, "Requests refused."},
+       {"edge_refused_players", statistics.refused_player_count,
+        "Players whose joins found this edge and its neighbors full within 3 s."},
        {"edge_rendered_frames_total", statistics.rendered_frame_count, "Frames rendered."},
        {"edge_predicted_frames_total", statistics.predicted_frame_count, "Frames rendered from an older state."},
        {"edge_retransmitted_frames_total", statistics.retransmitted_frame_count, "Frames sent again."},

@@ -305,6 +305,13 @@ std::string describe_overdue_renderers(const EdgeStatus& status) {
              : "";
 }
 
+std::string describe_refused_joins(const EdgeStatus& status) {
+  return status.statistics.refused_player_count > 0 ? "players cannot join, since this edge and its neighbors are "
+                                                      "full. See statistics.refused_player_count, and "
+                                                      "add capacity here or nearby"
+                                                    : "";
+}
+
 std::string describe_limited_frame_rates(const EdgeStatus& status) {
   return status.statistics.limited_instance_count > 0
              ? "sessions above the capacity cannot leave, so the newest ones have a lower frame rate. See "
@@ -356,6 +363,7 @@ constexpr auto edge_condition_types = std::to_array<ConditionType<EdgeStatus>>({
     {"workers_blocked", false, describe_blocked_workers},
     {"renderers_loading", false, describe_first_renderer_loads},
     {"renderers_overdue", false, describe_overdue_renderers},
+    {"joins_refused", false, describe_refused_joins},
     {"frame_rates_limited", false, describe_limited_frame_rates},
     {"foreign_feed_nodes", false, describe_foreign_feed_nodes},
     {"certificate_expiring", false, describe_certificate_expiry<EdgeStatus>},

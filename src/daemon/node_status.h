@@ -51,6 +51,9 @@ struct LogicStatus {
   SiteList sites;
   /// Of the edges that have renewed their lease within 2 s. No other edge has a working connection to the log.
   std::vector<std::string> leased_site_ids;
+  /// The sessions whose edge has lost its lease, and that have not recovered. The edge of a device that is
+  /// switched off ends its instance, so that session does not count.
+  std::uint64_t orphaned_session_count = 0;
 };
 
 /// The upper bounds of the freeze histograms. One more bucket holds the longer freezes.

@@ -178,15 +178,15 @@ TWINRENDER_DEFINE_JSON(LogicStatistics, applied_tick, session_count, instance_co
                        feed_byte_count, feed_snapshot_count, peer_byte_count, entry_size_limit, deferred_share)
 TWINRENDER_DEFINE_JSON(LogicStatus, id, cluster_name, role, is_ready, cpu_seconds, certificate_expiry_unix_s,
                        conditions, consensus, diagnostics, replica, statistics, commit_latency, members, sites,
-                       leased_site_ids)
+                       leased_site_ids, orphaned_session_count)
 TWINRENDER_DEFINE_JSON(FeedStatistics, received_byte_count, snapshot_count, failover_count, malformed_message_count)
 TWINRENDER_DEFINE_JSON(EdgeStatistics, state_tick, feed_lag, is_ready, is_draining, are_migrations_paused,
                        instance_count, twin_count, incoming_overlap_count, outgoing_overlap_count,
                        stalled_session_count, capacity, capacity_limit, limited_instance_count, blocked_worker_count,
                        slow_cause, slow_score, slow_period_count, rendered_frame_count, predicted_frame_count,
                        retransmitted_frame_count, sent_byte_count, rejected_datagram_count, rate_limited_input_count,
-                       renderer_failure_count, admitted_count, refused_count, feed, ready_renderer_count,
-                       loading_renderer_count, overdue_renderer_count, renderer_memory_bytes)
+                       renderer_failure_count, admitted_count, refused_count, refused_player_count, feed,
+                       ready_renderer_count, loading_renderer_count, overdue_renderer_count, renderer_memory_bytes)
 TWINRENDER_DEFINE_JSON(SessionToken, key_id, session_id, expiry_unix_s)
 TWINRENDER_DEFINE_JSON(RetiredTokenKey, id, token_expiry_max_unix_s)
 TWINRENDER_DEFINE_JSON(EdgeStatus, site, cluster_name, cluster_id, cpu_seconds, certificate_expiry_unix_s, utilization,

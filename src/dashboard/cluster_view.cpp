@@ -78,7 +78,7 @@ json ClusterView::update_view(double unix_s, ClusterConfig config, LogicReplies 
     add_unlisted_nodes(*leader, config, logic_replies, edge_replies);
   }
   const std::string outage = describe_outage(config, logic_replies, edge_replies);
-  HistorySample sample = count_sessions(leader, edge_replies);
+  HistorySample sample = count_sessions(leader, config, edge_replies);
   sample.unix_s = unix_s;
   sample.is_outage = !outage.empty();
   if (leader) {
@@ -94,24 +94,33 @@ json ClusterView::update_view(double unix_s, ClusterConfig config, LogicReplies 
           {"freeze_buckets", describe_freeze_buckets()},
           {"attempts", describe_attempts(attempts_, shown_attempt_count_max)},
           {"incidents", describe_attempts(incidents_, incident_count_max)},
+          {"recovery_counts", recovery_counts_},
           {"flows", describe_flows(unix_s)},
           {"history", describe_history()}};
 }
 
 ClusterView::HistorySample ClusterView::count_sessions(const std::optional<LogicStatus>& leader,
-                                                       const EdgeReplies& replies) {
+                                                       const ClusterConfig& config, const EdgeReplies& replies) {
   HistorySample sample{.has_leader = leader.has_value()};
   std::uint64_t served_count = 0;
-  for (const auto& [status, error, failure] : replies) {
+  bool has_unreachable_lease_owner = false;
+  for (std::size_t index = 0; index < replies.size(); ++index) {
+    const std::optional<EdgeStatus>& status = replies[index].status;
     if (status) {
+      sample.refused_player_count =
+          std::max<std::uint64_t>(sample.refused_player_count, status->statistics.refused_player_count);
       served_count += status->count_sessions() -
                       std::min(std::max(status->statistics.stalled_session_count, status->count_frozen_sessions()),
                                status->count_sessions());
       sample.frozen_session_count += status->count_frozen_sessions();
     }
     // An edge that the feed does not reach loses its instances, and then counts no frozen sessions.
-    sample.has_unreachable_edge |=
-        !status || status->statistics.feed_lag.value_or(Duration::max()) > get_tick_duration(prediction_tick_count_max);
+    if (!status ||
+        status->statistics.feed_lag.value_or(Duration::max()) > get_tick_duration(prediction_tick_count_max)) {
+      sample.has_unreachable_edge = true;
+      has_unreachable_lease_owner |=
+          leader && std::ranges::count(leader->leased_site_ids, config.edges[index].settings.site.id) > 0;
+    }
   }
   if (leader) {
     const std::uint64_t missing_count =
@@ -119,6 +128,11 @@ ClusterView::HistorySample ClusterView::count_sessions(const std::optional<Logic
     // An edge without a feed does not learn that its players have recovered elsewhere.
     sample.frozen_session_count = std::min(sample.frozen_session_count, missing_count);
     sample.unserved_session_count = missing_count - sample.frozen_session_count;
+    // The log knows the sessions of an edge without a lease, also after `site remove` or a restart.
+    const std::uint64_t orphaned_count = std::min(leader->orphaned_session_count, missing_count);
+    sample.lost_session_count = has_unreachable_lease_owner
+                                    ? sample.unserved_session_count
+                                    : orphaned_count - std::min(orphaned_count, sample.frozen_session_count);
   }
   sample.session_count = served_count + sample.frozen_session_count;
   return sample;
@@ -126,6 +140,7 @@ ClusterView::HistorySample ClusterView::count_sessions(const std::optional<Logic
 
 void ClusterView::record_replies(HistorySample sample, const EdgeReplies& replies) {
   const double unix_s = sample.unix_s;
+  std::set<std::string> replied_site_ids;
   for (const auto& [status, error, failure] : replies) {
     if (status) {
       const auto [entry, is_first_reply] = last_statuses_.try_emplace(status->site.id);
@@ -133,9 +148,12 @@ void ClusterView::record_replies(HistorySample sample, const EdgeReplies& replie
       add_counts(*status, previous, sample);
       add_attempts(unix_s, *status, previous);
       entry->second = *status;
+      replied_site_ids.insert(status->site.id);
     }
   }
-  if (sample.has_unreachable_edge && sample.unserved_session_count > 0) {
+  sample.has_lost_reports |= !std::ranges::includes(replied_site_ids, last_replied_site_ids_);
+  last_replied_site_ids_ = std::move(replied_site_ids);
+  if ((sample.has_unreachable_edge && sample.unserved_session_count > 0) || sample.lost_session_count > 0) {
     edge_loss_unix_s_ = unix_s;
   }
   // A client that no edge answers cannot tell their failure from its network's.
@@ -159,6 +177,7 @@ void ClusterView::add_counts(const EdgeStatus& status, const EdgeStatus* previou
   // Only a restart lowers a counter.
   const bool is_same_process = previous != nullptr && status.cpu_seconds >= previous->cpu_seconds &&
                                std::ranges::equal(counts, previous->handover_freeze_counts, std::greater_equal());
+  sample.has_lost_reports |= previous != nullptr && !is_same_process;
   const EdgeStatus initial_status;
   const EdgeStatus& baseline = is_same_process ? *previous : initial_status;
   // A first reply holds counts of any age, so they enter only the histogram.
@@ -172,6 +191,7 @@ void ClusterView::add_counts(const EdgeStatus& status, const EdgeStatus* previou
   }
   add_increases(status.missed_refresh_counts, baseline.missed_refresh_counts, sums.missed_refresh_counts);
   add_increases(status.recovery_counts, baseline.recovery_counts, sums.recovery_counts);
+  add_increases(status.recovery_counts, baseline.recovery_counts, recovery_counts_);
 }
 
 void ClusterView::add_attempts(double unix_s, const EdgeStatus& status, const EdgeStatus* previous) {
@@ -208,6 +228,9 @@ json ClusterView::describe_history() const {
                        {"frozen_session_count", sample.frozen_session_count},
                        {"unserved_session_count", sample.unserved_session_count},
                        {"has_unreachable_edge", sample.has_unreachable_edge},
+                       {"lost_session_count", sample.lost_session_count},
+                       {"refused_player_count", sample.refused_player_count},
+                       {"has_lost_reports", sample.has_lost_reports},
                        {"has_leader", sample.has_leader},
                        {"is_outage", sample.is_outage},
                        {"has_restore", sample.has_restore},

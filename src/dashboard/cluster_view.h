@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "daemon/cluster_admin.h"
 
@@ -26,7 +27,13 @@ class ClusterView {
     std::uint64_t frozen_session_count = 0;
     /// Open sessions whose frames no reachable edge delivers. Their players may have no picture, or may have vanished.
     std::uint64_t unserved_session_count = 0;
+    /// Those of them that a failure may explain.
+    std::uint64_t lost_session_count = 0;
+    /// The most that one edge refuses. A player asks several, so the sum would count it repeatedly.
+    std::uint64_t refused_player_count = 0;
     bool has_unreachable_edge = false;
+    /// An edge has stopped answering or has restarted, so the reports after its previous reply may be missing.
+    bool has_lost_reports = false;
     bool has_leader = false;
     bool is_outage = false;
     /// The clients that a restore ends report no freeze.
@@ -40,7 +47,7 @@ class ClusterView {
   };
 
   [[nodiscard]] static HistorySample count_sessions(const std::optional<LogicStatus>& leader,
-                                                    const EdgeReplies& replies);
+                                                    const ClusterConfig& config, const EdgeReplies& replies);
   void record_replies(HistorySample sample, const EdgeReplies& replies);
   /// Adds the increases since previous, which is null for a site's first reply.
   void add_counts(const EdgeStatus& status, const EdgeStatus* previous, HistorySample& sample);
@@ -55,6 +62,8 @@ class ClusterView {
   std::map<std::string, EdgeStatus> last_statuses_;
   /// Unlike the sum over the edges, it keeps the handovers of an edge that has failed or restarted.
   FreezeCounts freeze_counts_{};
+  NamedCounts recovery_counts_;
+  std::set<std::string> last_replied_site_ids_;
   std::deque<TimedAttempt> attempts_;  ///< Newest first.
   /// The recoveries and the handovers with a freeze, which ordinary handovers would displace within seconds.
   std::deque<TimedAttempt> incidents_;

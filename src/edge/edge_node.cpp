@@ -131,6 +131,7 @@ void EdgeNode::run_maintenance(TimePoint now) {
       now, load_sampler_.take_sample(now - std::exchange(maintenance_time_, now), host_->take_sample()));
   site_admission_.configure_pacer(cpu_pacer_);
   lag_monitor_.sample_lag(now);
+  handshake_server_.discard_old_refusals(now);
   table_.reconcile_instances(now, view_);
   if (const auto registration = registrar_.take_command(now, view_.get_state_tick())) {
     feed_.submit_command(*registration);
@@ -200,6 +201,7 @@ EdgeStatistics EdgeNode::get_statistics() const {
       .renderer_failure_count = workers_.sum_counters(&WorkerCounters::renderer_failures),
       .feed = feed_.get_statistics(),
       .site_registration = registrar_.get_registration()};
+  statistics.refused_player_count = handshake_server_.get_refused_player_count();
   site_admission_.fill_statistics(statistics);
   if (renderer_pool_) {
     renderer_pool_->fill_statistics(statistics);

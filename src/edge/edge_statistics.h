@@ -39,6 +39,7 @@ struct EdgeStatistics {
   std::uint64_t renderer_failure_count = 0;
   std::uint64_t admitted_count = 0;
   std::uint64_t refused_count = 0;
+  std::uint32_t refused_player_count = 0;  ///< See RefusedJoinTracker.
   FeedStatistics feed;
   SiteRegistration site_registration;
 };

@@ -108,6 +108,9 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Rout
     }
     reply.status = handler_.get_site_status(now, is_overflow_join);
     reply.status.history_id = history_id_;
+    if (is_overflow_join && !request->attach && reply.status.join_spare_count == 0) {
+      refused_joins_.add_refusal(now, token.session_id);
+    }
     if (const std::optional<AddressCookie>& cookie = request->renewal_cookie;
         cookie &&
         (has_recent_tick_time(*cookie, reply.status) || is_cookie_valid(now, source, token.session_id, *cookie))) {

@@ -3,6 +3,7 @@
 #include <set>
 #include <utility>
 
+#include "edge/refused_join_tracker.h"
 #include "edge/reply_nonces.h"
 #include "edge/restore_freeze_tracker.h"
 #include "edge/session_closer.h"
@@ -41,6 +42,8 @@ class HandshakeServer {
   [[nodiscard]] std::vector<RenewCommand> take_renewals() { return std::exchange(renewals_, {}); }
   [[nodiscard]] SessionCloser& get_session_closer() { return session_closer_; }
   [[nodiscard]] RestoreFreezeTracker& get_restore_freezes() { return restore_freezes_; }
+  void discard_old_refusals(TimePoint now) { refused_joins_.discard_old_refusals(now); }
+  [[nodiscard]] std::uint32_t get_refused_player_count() const { return refused_joins_.get_player_count(); }
   [[nodiscard]] const SecretKey& get_cookie_secret() const { return cookie_secret_; }
   /// Returns, for each token key, the authenticated token that expires last.
   [[nodiscard]] const std::vector<SessionToken>& get_last_expiring_tokens() const { return last_expiring_tokens_; }
@@ -79,6 +82,7 @@ class HandshakeServer {
   HistoryId history_id_;
   SessionCloser session_closer_;
   RestoreFreezeTracker restore_freezes_;
+  RefusedJoinTracker refused_joins_;
   std::vector<RenewCommand> renewals_;
   /// Since renewal_interval_start_time_.
   std::set<SessionId> renewed_session_ids_;

@@ -692,8 +692,8 @@ const SiteList& LogicNode::get_sites() const {
   return implementation_->state_.get_sites();
 }
 
-std::vector<std::string> LogicNode::list_leased_site_ids() const {
-  return implementation_->state_.list_leased_site_ids();
+std::vector<RegisterSiteCommand> LogicNode::list_lease_owners() const {
+  return implementation_->state_.list_lease_owners();
 }
 
 const SessionTable& LogicNode::get_sessions() const {

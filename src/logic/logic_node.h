@@ -71,7 +71,7 @@ class LogicNode {
   [[nodiscard]] ReplicaStatus get_replica_status() const;
   [[nodiscard]] Consensus& get_consensus();
   [[nodiscard]] const SiteList& get_sites() const;
-  [[nodiscard]] std::vector<std::string> list_leased_site_ids() const;
+  [[nodiscard]] std::vector<RegisterSiteCommand> list_lease_owners() const;
   [[nodiscard]] const SessionTable& get_sessions() const;
   [[nodiscard]] LogicStatistics get_statistics() const;
   /// Returns the times from sealing to commit of the entries that this node sealed since the last call. It retains a

@@ -128,6 +128,33 @@ TEST(ClusterView, sessions_and_voters_follow_the_log) {
   EXPECT_NE(describe_outage(config, {{leader}}, {}).find("only 1 of 2 voters"), std::string::npos);
 }
 
+TEST(ClusterView, a_failure_explains_only_the_sessions_that_the_edge_may_have_had) {
+  const ClusterConfig config{.logic_nodes = {{{}, 1}}, .edges = {{{}, {.site = {.id = "a"}}}}};
+  LogicStatus leader{.id = 1, .statistics = {.session_count = 10}, .leased_site_ids = {"a"}};
+  leader.consensus.is_ready_leader = true;
+  const auto count_lost_sessions = [&](const ClusterConfig& listed) {
+    return json(ClusterView().update_view(1, listed, {{leader}},
+                                          EdgeReplies(listed.edges.size()))["history"][0]["lost_session_count"]);
+  };
+  EXPECT_EQ(count_lost_sessions(config), 10);
+  leader.leased_site_ids.clear();
+  leader.orphaned_session_count = 3;
+  EXPECT_EQ(count_lost_sessions(config), 3);
+  EXPECT_EQ(count_lost_sessions({.logic_nodes = config.logic_nodes}), 3) << "after the edge's removal";
+}
+
+TEST_F(ClusterViewTest, marks_the_samples_that_may_lack_the_last_reports_of_an_edge) {
+  const auto has_lost_reports = [&](const std::optional<EdgeStatus>& reply) -> bool {
+    return update_view(reply)["history"].back()["has_lost_reports"];
+  };
+  EXPECT_FALSE(has_lost_reports(status));
+  EXPECT_FALSE(has_lost_reports(status));
+  status.cpu_seconds = 1;
+  EXPECT_TRUE(has_lost_reports(status));
+  EXPECT_TRUE(has_lost_reports(std::nullopt));
+  EXPECT_FALSE(has_lost_reports(std::nullopt));
+}
+
 TEST(ClusterView, the_first_view_shows_the_latest_attempts_of_all_sites) {
   ClusterConfig config;
   EdgeReplies replies;

@@ -66,12 +66,16 @@ class IncidentPagesTest(PageFixture):
             link_events = [{start_s = 2, end_s = 3.5, players = ["p"], loss_percent = 100}]
             faults = [{at_s = 1.5, action = "drain", target = "edge:a"}]""")
         output_directory = self.directory / "output"
-        self.run_program("run", self.scenario_path, "--output", output_directory, expected_statuses=(0, 1))
+        output = self.run_program("run", self.scenario_path, "--output", output_directory, expected_statuses=(0, 1))
         self.open_page((output_directory / "report.html").as_uri())
         self.assertIn("link outage", self.get_texts("#faults td"))
         self.assertEqual(self.get_texts("#gap-timeline .band.secondary"), ["link outage 1 players at all servers"])
         [gap_ms] = re.findall(r"between frames([\d,]+) ms.*link outage", self.get_texts("#tiles")[0])
         self.assertGreater(int(gap_ms.replace(",", "")), 1000)
+        self.assertRegex(output, f"\nLongest gap +{gap_ms.replace(',', '')} ms")
+        tiles = dict(zip(self.get_texts(".tile > :first-child"), self.get_texts(".tile strong")))
+        self.assertRegex(output, f"\nRecoveries +{tiles['Recoveries']} ")
+        self.assertIn(f" {tiles['Missed refreshes in all'].replace(',', '')} missed refreshes in all", output)
         self.assertNotIn("guards", *self.get_texts("#verdict"))
         self.assertEqual(len(self.get_texts("#freeze-figures tbody tr")), 3)
         self.click_element("#frame-timeline svg")
@@ -94,6 +98,11 @@ class FailingEdgePagesTest(PageFixture, ProcessFixture):
         self.wait_for_text(".tile.failure strong", "up to 2")
         self.wait_for_text("#error", "2 open sessions")
         self.assertEqual(self.get_texts(".tile.success:nth-child(-n+4)"), [])
+        self.run_command("site", "remove", "a")
+        self.delete_table('site_id = "a"')
+        wait_until(lambda: self.get_texts("#sites td:first-child") == ["b"])
+        self.wait_for_text("#error.failure", "2 open sessions")
+        self.wait_for_text(".tile.failure strong", "up to 2")
         self.kill_processes("b")
         self.wait_for_text("#error", "no edge is connected")
         self.assertIn("no edge is connected", self.run_command("status", expected_statuses=(1,)))
@@ -101,6 +110,21 @@ class FailingEdgePagesTest(PageFixture, ProcessFixture):
         self.wait_for_text(".tile strong", "unknown")
         self.assertEqual(self.get_texts(".tile.success"), [])
         self.assertNotEqual(self.evaluate_on_element(".series.text", "getComputedStyle(element).stroke"), "none")
+
+    def test_dashboard_and_status_show_refused_joins(self) -> None:
+        self.site_ids = ["a"]
+        self.start_cluster([1])
+        self.kill_processes("a")
+        self.config_path.write_text(f"{self.config_path.read_text()}max_sessions = 1\n")
+        self.start_node("a")
+        self.wait_until_ready("a")
+        self.open_page(self.start_dashboard()[1])
+        players = self.start_players()
+        self.wait_for_text("#error.failure", "Joins are refused: at least 1 players")
+        self.wait_for_condition("a", "joins_refused")
+        self.assertIn("twinrender_edge_refused_players 1\n", self.get_metrics("a"))
+        self.kill_processes(players)
+        self.wait_for_text(".tile.warning", "joins refused to at least")
 
     def test_dashboard_shows_recoveries_and_a_slow_server(self) -> None:
         self.start_cluster([1])
@@ -110,6 +134,11 @@ class FailingEdgePagesTest(PageFixture, ProcessFixture):
         self.kill_processes("a")
         self.wait_for_text(".tile:not(.success)", "source_silent")
         self.wait_for_text("#incidents", "source_silent")
+        self.wait_for_text("#error.warning", "No answer or no feed: a.")
+        wait_until(lambda: self.get_texts(".tile strong")[0] == "0")
+        wait_until(lambda: "a" not in self.get_node_status(1)["leased_site_ids"])
+        wait_until(lambda: self.get_node_status(1)["orphaned_session_count"] == 0)
+        wait_until(lambda: re.match(r"Lists ([1-9]\d*) of \1 completed", self.get_texts("#incident-sample")[0]))
 
         def pause_and_read_badges() -> list[str]:
             self.processes["b"].send_signal(signal.SIGSTOP)

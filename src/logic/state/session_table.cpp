@@ -1,6 +1,7 @@
 #include "logic/state/session_table.h"
 
 #include "logic/state/format_migration.h"
+#include "twinrender/game.h"
 
 namespace twinrender {
 
@@ -86,6 +87,21 @@ std::vector<SessionId> SessionTable::list_sessions(BootId boot_id) const {
   }
   session_ids.erase(std::unique(session_ids.begin(), session_ids.end()), session_ids.end());
   return session_ids;
+}
+
+std::size_t SessionTable::count_orphaned_sessions(const absl::btree_set<BootId>& live_boot_ids) const {
+  std::size_t count = 0;
+  for (auto entry = instances_by_edge_.begin(); entry != instances_by_edge_.end();) {
+    const auto [boot_id, session_id, epoch] = *entry;
+    if (live_boot_ids.contains(boot_id)) {
+      // No session has this id, so the search skips the edge's instances.
+      entry = instances_by_edge_.lower_bound({boot_id, game_entity_bit, 0});
+      continue;
+    }
+    count += find(session_id)->instances.front().epoch == epoch ? 1 : 0;
+    ++entry;
+  }
+  return count;
 }
 
 void SessionTable::save(WireWriter& writer) const {

@@ -86,6 +86,8 @@ class SessionTable {
                                                     std::uint64_t timeout_entry_count) const;
   /// Returns the sessions with an instance on the edge, in ascending order.
   [[nodiscard]] std::vector<SessionId> list_sessions(BootId boot_id) const;
+  /// Returns the number of sessions whose oldest instance, the displayed one, is on none of live_boot_ids.
+  [[nodiscard]] std::size_t count_orphaned_sessions(const absl::btree_set<BootId>& live_boot_ids) const;
   [[nodiscard]] std::size_t get_session_count() const { return sessions_.get_records().size(); }
   [[nodiscard]] std::size_t get_instance_count() const { return instances_by_edge_.size(); }
 

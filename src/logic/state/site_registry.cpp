@@ -51,14 +51,14 @@ const SiteLease* SiteRegistry::find_lease(const std::string& site_id) const {
   return entry == records_.end() ? nullptr : &entry->second.lease;
 }
 
-std::vector<std::string> SiteRegistry::list_leased_site_ids() const {
-  std::vector<std::string> site_ids;
+std::vector<RegisterSiteCommand> SiteRegistry::list_lease_owners() const {
+  std::vector<RegisterSiteCommand> owners;
   for (const auto& [site_id, record] : records_) {
     if (!has_expired(record)) {
-      site_ids.push_back(site_id);
+      owners.push_back(record.lease.owner);
     }
   }
-  return site_ids;
+  return owners;
 }
 
 bool SiteRegistry::has_connected_edge() const {

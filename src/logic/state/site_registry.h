@@ -29,8 +29,8 @@ class SiteRegistry {
   [[nodiscard]] const SiteList& get_sites() const { return sites_; }
   [[nodiscard]] const SiteLease* find_lease(const std::string& site_id) const;
 
-  /// Returns the ids whose lease has not expired, also those of removed sites.
-  [[nodiscard]] std::vector<std::string> list_leased_site_ids() const;
+  /// Returns the owners of the leases that have not expired, also those of removed sites.
+  [[nodiscard]] std::vector<RegisterSiteCommand> list_lease_owners() const;
   [[nodiscard]] bool has_connected_edge() const;
   /// Omits the edges that are presumed to have stopped.
   [[nodiscard]] std::vector<BootId> list_disconnected_edges() const;
