@@ -24,7 +24,7 @@ voters (not corrected for that seed). No hash in replies was found by none, unti
 
 ## Batches
 
-No batch lost an acknowledged input.
+No batch lost an acknowledged input. The first row also had the simulator of ed90032.
 
 | Commit | Voters: first seed, count | Failures |
 | --- | --- | --- |
@@ -32,14 +32,17 @@ No batch lost an acknowledged input.
 | bb1628f | 4: 1000, 700. 6: 1000, 500. | 3 of A |
 | 392ac10 | 4: 40000, 1,500. 6: 10000, 1,500. 5: 20000, 800. 3: 30000, 800. | 15 on four voters, and D. We opened four of the 15: two look like A, and two have inputs unacknowledged after a cold copy without `recover` and were not traced. Of the other 11, all have an empty disk. |
 | b148494 | 4: 100000, 1,500. 6: 200000, 1,200. 3: 300000, 800. 5: 400000, 600. | E and F |
-BATCHROWS
+| 018e284 | 4: 500000, 1,500. 4: 510000, 1,500. 6: 600000, 1,500. 3: 700000, 700. 5: 800000, 700. | 5 of F, which pass with its fix |
+
+That is 7,000 seeds on four voters, 5,000 on six, 2,450 on three and 2,250 on five, against a target of 20,000, 20,000, 5,000 and 5,000. Two later batches were stopped
+unfinished for lack of CPU, so only the 400 seeds of `simulator_test` have run with the fix of F.
 
 | | Cause | State |
 | --- | --- | --- |
 | A | Beside a dead voter, one of four with an empty disk never got the cluster id, which needed three replies. | Fixed |
 | B | A leader that was rolled back by 4 s led for good: its followers had compacted their logs, saw no divergence and kept answering. | Fixed |
 | C | After a fork, the gate chose the longest branch, and a node with commits on the other one looped. | Fixed |
-| D | Seed 30539 on three voters stops while one is isolated, just after the duplicate of another has stopped. The third probably took the duplicate's other clock for lost time, and entered the gate. | Open, not confirmed |
+| D | Seed 30539 on three voters stops while one is isolated, just after the duplicate of another has stopped. The third takes the duplicate's other clock for lost time, and enters the gate. | Open: `ThreeVotersKnownIssue.*` |
 | E | Seed 300403: the simulator emptied a learner that held the only recovered log. | Fixed in the simulator |
 | F | [An edge never followed a recovery](bugs/restore/edge-started-before-a-recovery.md). | Fixed |
 
@@ -55,3 +58,6 @@ Each node ran in its own network namespace. Four clients recorded their acknowle
 | A power loss, and the leader never returns | Play resumed after 1.7 s. |
 | Two or three never return, and two survivors lag by 2 s | `recover` lost nothing, and play resumed 0.7 s after the start. |
 | Four never return | `recover` named the possible loss and refused `--confirm`. After `--accept-data-loss`, every client got `session_rolled_back`. |
+
+Those runs used 392ac10 and b148494. On 90105cc, four of the rollbacks and the recovery passed again. A further zone loss there missed 27 refreshes and overslept 15,
+with 2% of idle CPU, and resumed after a reboot in 0.93 s. That a zone loss costs no frame still needs a run on an idle machine.

@@ -1,6 +1,7 @@
 // A running voter that returns to a memory snapshot, or is cloned, while the other holders of its commits are cut off.
 #include "history/quorum_rules.h"
 #include "simulator/voter_faults.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -82,6 +83,28 @@ TEST(ThreeVoters, detect_an_old_snapshot_with_running_clocks) {
 
 TEST(ThreeVoters, detect_a_young_snapshot_if_an_edge_reports_it) {
   check_three_voters_detect_rollback(ResumedClocks::running, 1500ms, true);
+}
+
+/// Returns whether two voters commit without the third, after one of them has heard only a duplicate of the other.
+bool do_commits_resume_after_duplicate(Duration duplicate_clock_lag) {
+  SimulatedCluster cluster(create_handover_scenario(3), get_tiny_game());
+  cluster.advance_time(1s);
+  const std::vector<SimulatedLogicNode*> voters = list_nodes_from_leader(cluster);
+  SimulatedLogicNode& duplicate = cluster.create_duplicate_voter(*voters[1]);
+  duplicate.rewind_monotonic_clock(voters[1]->read_clock() - duplicate_clock_lag);
+  duplicate.replace_disk(voters[1]->get_disk().get_files());
+  voters[0]->isolate();
+  voters[1]->isolate();
+  duplicate.start();
+  cluster.advance_time(1500ms);
+  duplicate.retire();
+  voters[1]->reconnect();
+  return wait_for_commits(cluster, 5s);
+}
+
+TEST(ThreeVotersKnownIssue, do_not_take_the_clock_of_a_former_duplicate_for_lost_time) {
+  EXPECT_TRUE(do_commits_resume_after_duplicate(0s));
+  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(do_commits_resume_after_duplicate(10s)));
 }
 
 }  // namespace

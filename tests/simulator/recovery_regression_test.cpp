@@ -1,6 +1,7 @@
 // Failures that random seeds and fault scenarios found, reduced to scripts. journal/simulator.md and
 // journal/fault-check.md describe them.
 #include "protocol/datagram.h"
+#include "support/known_issue.h"
 #include "support/simulated_street.h"
 
 namespace twinrender {
@@ -69,21 +70,33 @@ TEST(Recovery, slower_replacement_costs_no_refresh_if_the_lagging_source_catches
   EXPECT_EQ(cluster.get_player_counters().missed_refresh_count, 0);
 }
 
-/// About one recovery in 1,000 is late by chance. See journal/loss-recovery.md.
+std::uint64_t count_late_recoveries_at_60_percent_loss(std::uint64_t seed) {
+  Scenario scenario = create_street(3, 8);
+  scenario.seed = seed;
+  add_players(scenario, 40, 0, 0);
+  scenario.link_events = {{.start_s = 1.5, .end_s = 6, .overrides = {{&LinkParameters::loss_percent, 60}}}};
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(2s);
+  cluster.get_site("s1").crash();
+  cluster.run_to_end();
+  return cluster.evaluate_run().violations.get_entry(Promise::recovery).count;
+}
+
 TEST(Recovery, succeeds_in_time_for_99_5_percent_on_a_link_that_loses_most_datagrams) {
   std::uint64_t late_count = 0;
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
-    Scenario scenario = create_street(3, 8);
-    scenario.seed = seed;
-    add_players(scenario, 40, 0, 0);
-    scenario.link_events = {{.start_s = 1.5, .end_s = 6, .overrides = {{&LinkParameters::loss_percent, 60}}}};
-    SimulatedCluster cluster(scenario, get_tiny_game());
-    cluster.advance_time(2s);
-    cluster.get_site("s1").crash();
-    cluster.run_to_end();
-    late_count += cluster.evaluate_run().violations.get_entry(Promise::recovery).count;
+    late_count += count_late_recoveries_at_60_percent_loss(seed);
   }
   EXPECT_LE(late_count, 2);
+}
+
+/// About one recovery in 1,000 is late by chance. See journal/loss-recovery.md.
+TEST(RecoveryKnownIssue, always_succeeds_in_time_on_a_link_that_loses_most_datagrams) {
+  std::uint64_t late_count = 0;
+  for (std::uint64_t seed = 1; seed <= 300 && late_count == 0; ++seed) {
+    late_count = count_late_recoveries_at_60_percent_loss(seed);
+  }
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(late_count, 0));
 }
 
 TEST(Recovery, twin_whose_release_is_lost_frees_its_session_within_a_second) {
