@@ -227,9 +227,10 @@ class EngineRenderer final : public AsyncRenderer {
     const std::string message =
         fmt::format("the engine {} (process {}) {}{}{}", settings_.command[0], processes_.get_process_id(), cause,
                     output.empty() ? "" : "; its output ends with: ", output);
-    listener_.report_failure(message);
+    // Under one lock, a call throws if and only if the listener knows the failure.
     const std::scoped_lock lock(mutex_);
     failure_ = message;
+    listener_.report_failure(message);
     condition_.notify_one();
   }
 
