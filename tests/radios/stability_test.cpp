@@ -106,18 +106,7 @@ TEST_F(Stability, recovers_from_burst_loss) {
       {.start_s = trigger_start_s,
        .end_s = trigger_end_s,
        .overrides = {{&LinkParameters::loss_percent, 20}, {&LinkParameters::loss_burst_packets, 4}}}};
-  const Scenario empty_scenario = scenario;
-  // Only some seeds exceed the limit.
-  double byte_ratio_max = 0;
-  for (std::uint64_t seed = 1; seed <= 20 && byte_ratio_max <= 1.1; ++seed) {
-    SCOPED_TRACE(fmt::format("seed={}", seed));
-    cluster.reset();
-    log = {};
-    scenario = empty_scenario;
-    scenario.seed = seed;
-    byte_ratio_max = std::max(byte_ratio_max, check_service_recovery());
-  }
-  EXPECT_KNOWN_FAILURE(EXPECT_LE(byte_ratio_max, 1.1));
+  expect_recovery();
 }
 
 TEST_F(Stability, recovers_from_a_join_herd) {
