@@ -19,4 +19,4 @@ No seed of the 120 exceeds the limit now. Two consecutive losses can still be ch
 **Tests.** `LossBurst.is_unexplained_only_if_it_is_consecutive_and_the_link_was_clean`, and `IndependentLoss.freezes_no_handover` at seeds 7, 9 and 18.
 
 The same shift made the expected failure of `Stability.recovers_from_burst_loss` pass. Its byte ratio is 0.93 to 1.12 over six seeds against a limit
-of 1.1, so the issue remains, and the test now tries seeds until one shows it.
+of 1.1, and after a later change none of 20 seeds exceeded it. The test is now an ordinary one, with little margin.
