@@ -9,8 +9,14 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 CHECK_PATH = ROOT / "cmake/layering.cmake"
 # The directories of src/client, lowest first.
-CLIENT_LAYERS = ["pose", "rate", "sites", "api", "transport", "gate", "playout", "session", "attempts", "requests",
-                 "presentation", "client"]
+CLIENT_LAYERS = ["pose", "rate", "sites", "decoding", "api", "transport", "gate", "playout", "session", "attempts",
+                 "requests", "presentation", "client"]
+# The files that belong to a lower layer than their directory.
+FILE_LAYERS = {"unlocked_runner.h": "decoding"}
+
+
+def get_layer_index(path: Path) -> int:
+    return CLIENT_LAYERS.index(FILE_LAYERS.get(path.name, path.parent.name))
 
 
 class LayeringTest(unittest.TestCase):
@@ -41,8 +47,7 @@ class LayeringTest(unittest.TestCase):
         self.assertTrue(paths)
         for path in paths:
             for header in re.findall(r'#include "(client/.*)"', path.read_text()):
-                self.assertLessEqual(CLIENT_LAYERS.index(Path(header).parent.name),
-                                     CLIENT_LAYERS.index(path.parent.name), f"{path} includes {header}")
+                self.assertLessEqual(get_layer_index(Path(header)), get_layer_index(path), f"{path} includes {header}")
 
 
 if __name__ == "__main__":
