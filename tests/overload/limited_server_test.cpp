@@ -699,11 +699,11 @@ TEST_F(LimitedServer, known_issue_a_cpu_limit_of_the_destination_does_not_freeze
 TEST_F(LimitedServer, known_issue_one_slow_call_of_a_renderer_does_not_freeze_the_other_sessions) {
   create_scenario(1, 0.1, 6);
   scenario.sites[0].worker_count = 2;
-  add_arrivals(1, 0);
   SimulatedEdge& server = run_until_onset();
-  server.set_advance_cost(200ms);
-  ASSERT_TRUE(cluster->run_until_served_by("p41", "s1", 2s));
-  server.set_advance_cost({});
+  const std::uint64_t frame_count = server.get_statistics().rendered_frame_count;
+  server.set_frame_cost(200ms);
+  ASSERT_TRUE(cluster->run_until([&] { return server.get_statistics().rendered_frame_count > frame_count; }, 1s));
+  server.set_frame_cost(20us);
   cluster->advance_time(1s);
   EXPECT_KNOWN_FAILURE(EXPECT_EQ(cluster->get_player_counters().missed_refresh_count, 0U));
 }
