@@ -5,6 +5,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 
 ## Handover
 
+- [Masks for cosmetic effects](cosmetic-mask.md)
 - [Handover strategies](handover-strategies.md)
 - [The similarity gate and the blend](similarity-gate.md)
 - [The similarity gate for lossy streams](lossy-gate.md)
@@ -17,6 +18,10 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 
 ## Client
 
+- [A client without threads and sockets](portable-client.md)
+- [Asynchronous decoders and surfaces](asynchronous-decoders.md)
+- [The client's local port and the edges' addresses](client-paths.md)
+- [The client follows the edges' load delays](stated-load-delays.md)
 - [The client's structure](client-structure.md)
 - [The playout controller](playout.md)
 - [Stable playout](stable-playout.md)
@@ -31,6 +36,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 
 ## Transport and codecs
 
+- [A wire format that can grow](wire-format.md)
 - [UDP transport](udp-transport.md)
 - [Datagram encryption](datagram-encryption.md)
 - [Datagrams without a session id](unlinkable-datagrams.md)
@@ -44,6 +50,8 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 
 ## Edge
 
+- [Pooled renderers on their own threads](renderer-pool.md)
+- [Engine processes](engine-processes.md)
 - [Admission](admission.md)
 - [Who bears an overload](overload-priority.md)
 - [Slow servers](slow-servers.md)
@@ -54,6 +62,8 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 
 ## Log and consensus
 
+- [Testing the quorums against rollbacks](quorum-verification.md)
+- [Continuing without a quorum: the `recover` command](recover-command.md)
 - [Replicated log](replicated-log.md)
 - [Quorums that share two voters](quorums.md), and [their model](quorum-model.md)
 - [Rejoin gate](rejoin-gate.md)

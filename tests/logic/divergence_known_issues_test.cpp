@@ -1,4 +1,4 @@
-// See the README's known issues.
+// See docs/known-issues.md.
 #include "logic/scoring_cluster.h"
 #include "support/known_issue.h"
 

@@ -1,4 +1,4 @@
-// Conditions under which handovers freeze or recoveries are late. See the README's known issues.
+// Conditions under which handovers freeze or recoveries are late. See docs/known-issues.md.
 #include "radio_fixture.h"
 #include "support/known_issue.h"
 

@@ -40,7 +40,7 @@ TEST_P(IndependentLoss, freezes_no_handover) {
       EXPECT_LE(pose_age_ms, 50);
     }
   });
-  // See the README's known issues.
+  // See docs/known-issues.md.
   if (GetParam() >= 5) {
     EXPECT_KNOWN_FAILURE(EXPECT_LE(pose_age_max_ms, 50));
   }
@@ -126,7 +126,7 @@ TEST(KnownIssue, handovers_onto_a_bursty_path_complete) {
   EXPECT_KNOWN_FAILURE(measure_frozen_share_on_bursty_path(1, 150, 5, 0.99));
 }
 
-// See the README's known issues. With bursts of 5, the share is too near 1% to exceed it reliably.
+// See docs/known-issues.md. With bursts of 5, the share is too near 1% to exceed it reliably.
 TEST(KnownIssue, handovers_of_a_single_rider_onto_a_bursty_path_keep_the_p99) {
   const double frozen_share = measure_frozen_share_on_bursty_path(1, 300, 10, 0.5);
   EXPECT_KNOWN_FAILURE(EXPECT_LE(frozen_share, 0.01));

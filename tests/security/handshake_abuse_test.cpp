@@ -1,4 +1,4 @@
-// See the README's known issues.
+// See docs/known-issues.md.
 #include "security_fixture.h"
 
 namespace twinrender {

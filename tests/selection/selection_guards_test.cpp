@@ -37,7 +37,7 @@ TEST(SelectionGuardsTest, heavy_noise_damps_stayers_without_delaying_leavers) {
   }
 }
 
-// See the README's known issues.
+// See docs/known-issues.md.
 TEST(KnownIssue, handovers_of_vehicles_are_not_overdue_with_25_m_of_position_noise) {
   for (const auto& [family, spacing_m] : {std::pair(movement_families[1], 30), {movement_families[3], 200}}) {
     SCOPED_TRACE(fmt::format("{}, spacing_m={}", family.name, spacing_m));

@@ -1,4 +1,4 @@
-// See the README's known issues.
+// See docs/known-issues.md.
 #include "imaging/test_frames.h"
 #include "lossy_twin.h"
 #include "support/known_issue.h"
