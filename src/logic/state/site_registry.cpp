@@ -16,6 +16,7 @@ static_assert(disconnection_entry_count + disconnection_check_entry_count + rest
 
 bool SiteRegistry::apply_command(const RegisterSiteCommand& command) {
   auto entry = records_.find(command.site.id);
+  const bool was_withdrawn = entry != records_.end() && entry->second.is_withdrawn;
   if (entry != records_.end()) {
     Record& record = entry->second;
     const bool is_owner = record.lease.owner.boot_id == command.boot_id;
@@ -36,7 +37,7 @@ bool SiteRegistry::apply_command(const RegisterSiteCommand& command) {
     }
     records_.emplace(command.site.id, Record{{command}, entry_number_});
   }
-  return apply_site_change(sites_, command);
+  return apply_site_change(sites_, command) || was_withdrawn;
 }
 
 bool SiteRegistry::apply_command(const RemoveSiteCommand& command) {
@@ -44,6 +45,29 @@ bool SiteRegistry::apply_command(const RemoveSiteCommand& command) {
     entry->second.lease.is_removed = true;
   }
   return apply_site_change(sites_, command);
+}
+
+std::vector<std::string> SiteRegistry::withdraw_silent_sites() {
+  std::vector<std::string> site_ids;
+  if (entry_number_ % disconnection_check_entry_count == 0) {
+    for (auto& [site_id, record] : records_) {
+      // A registration without a boot_id has no edge that would renew it.
+      if (get_renewal_age(record) >= withdrawal_entry_count && record.lease.owner.boot_id != 0 &&
+          !std::exchange(record.is_withdrawn, true)) {
+        site_ids.push_back(site_id);
+      }
+    }
+  }
+  return site_ids;
+}
+
+SiteList SiteRegistry::list_advertised_sites() const {
+  SiteList sites;
+  std::ranges::copy_if(sites_, std::back_inserter(sites), [this](const SiteDescriptor& site) {
+    const auto entry = records_.find(site.id);
+    return entry == records_.end() || !entry->second.is_withdrawn;
+  });
+  return sites;
 }
 
 const SiteLease* SiteRegistry::find_lease(const std::string& site_id) const {

@@ -17,14 +17,22 @@ inline constexpr std::uint64_t disconnection_entry_count_max = 10min / 1s * tick
 /// LogicState looks for disconnected edges at this interval, so it finds each before another edge can take its lease.
 inline constexpr std::uint64_t disconnection_check_entry_count = site_lease_entry_count / 8;
 
+/// After this long without a renewal, which outlasts a restart, a site leaves the lists of edges and clients.
+inline constexpr std::uint64_t withdrawal_entry_count = 10 * ticks_per_second;
+
 /// The replicated list of sites, and the running edge that holds each site's id.
 class SiteRegistry {
  public:
   void begin_entry() { ++entry_number_; }
-  /// Both return true if the list of sites has changed.
+  /// Both return true if the advertised sites may have changed.
   bool apply_command(const RegisterSiteCommand& command);
   bool apply_command(const RemoveSiteCommand& command);
 
+  /// Returns the ids that are no longer advertised from this entry on. Their next registration ends that.
+  [[nodiscard]] std::vector<std::string> withdraw_silent_sites();
+
+  /// Omits the withdrawn ones, which only operators still need.
+  [[nodiscard]] SiteList list_advertised_sites() const;
   /// In ascending id order.
   [[nodiscard]] const SiteList& get_sites() const { return sites_; }
   [[nodiscard]] const SiteLease* find_lease(const std::string& site_id) const;
@@ -42,8 +50,11 @@ class SiteRegistry {
   struct Record {
     SiteLease lease;
     std::uint64_t renewal_entry_number = 0;
+    bool is_withdrawn = false;
 
-    static void visit_fields(auto& self, auto& visit) { visit(self.renewal_entry_number, self.lease); }
+    static void visit_fields(auto& self, auto& visit) {
+      visit(self.renewal_entry_number, self.lease, self.is_withdrawn);
+    }
     static constexpr std::size_t fixed_field_count = 1;
   };
 

@@ -1,0 +1,60 @@
+#include <gmock/gmock.h>
+
+#include "support/feed_cluster.h"
+
+namespace twinrender {
+namespace {
+
+using testing::ElementsAre;
+
+class SiteWithdrawalTest : public testing::Test, public FeedCluster {
+ protected:
+  /// Renews the leases of site_ids like their edges.
+  void run_with_edges(Duration duration, const std::vector<std::string>& site_ids) {
+    for (const TimePoint end = now + duration; now < end; run_for(500ms)) {
+      for (const std::string& site_id : site_ids) {
+        submit_operator_command(RegisterSiteCommand{{site_id}, static_cast<std::uint64_t>(site_id.front())});
+      }
+    }
+  }
+
+  [[nodiscard]] std::vector<std::string> list_fed_site_ids() const {
+    std::vector<std::string> site_ids;
+    for (const SiteDescriptor& site : *sites) {
+      site_ids.push_back(site.id);
+    }
+    return site_ids;
+  }
+};
+
+TEST_F(SiteWithdrawalTest, silent_edge_leaves_the_feed_until_it_registers_again) {
+  run_with_edges(1s, {"a", "b"});
+  run_with_edges(9s, {"b"});
+  EXPECT_THAT(list_fed_site_ids(), ElementsAre("a", "b"));
+  run_with_edges(2s, {"b"});
+  EXPECT_THAT(list_fed_site_ids(), ElementsAre("b"));
+  EXPECT_EQ(nodes[find_leader()]->logic->get_sites().size(), 2U);
+
+  // The edge subscribes again, and gets a snapshot.
+  restart_node(client.get_active_connection().value(), game);
+  run_with_edges(2s, {"b"});
+  EXPECT_THAT(list_fed_site_ids(), ElementsAre("b"));
+
+  run_with_edges(1s, {"a", "b"});
+  EXPECT_THAT(list_fed_site_ids(), ElementsAre("a", "b"));
+}
+
+TEST(SiteWithdrawal, survives_a_snapshot) {
+  LogicScript script;
+  script.apply_commands({RegisterSiteCommand{{"a"}, 10}});
+  while (!script.state.list_advertised_sites().empty()) {
+    ASSERT_LT(script.state.get_entry_number(), 2 * withdrawal_entry_count);
+    script.apply_commands({});
+  }
+  LogicScript copy;
+  copy.state.restore_snapshot(script.state.save_snapshot());
+  EXPECT_THAT(copy.state.list_advertised_sites(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace twinrender
