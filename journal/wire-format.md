@@ -14,7 +14,7 @@ from an app store cannot follow.
 | Generated code from `.proto` files | Not tried. It duplicates 100 structs or replaces their strong types, and links libprotobuf into the client. |
 | Positional fields behind a length per struct | Not built. It appends as cheaply, but cannot drop a field, sends every zero, and has no library. |
 | Tagged fields everywhere, through protozero | Measured below. The edge spends 0.5 µs more per frame, 1.5% of its 35 µs. |
-| Tagged fields after a fixed positional prefix | **Chosen.** Control messages have no prefix, and the frame path has nothing else yet. |
+| Tagged fields after a fixed positional prefix | **Chosen.** Most control messages have no prefix, and the frame path has nothing else yet. |
 
 `transport_benchmark --benchmark_filter=code` gave these minima of three runs, on four reserved cores of a busy AMD EPYC virtual
 machine with 0.4% of the CPU time stolen. The medians were up to 90% higher. Each cell has the nanoseconds to encode and to
@@ -35,7 +35,9 @@ decode, and the bytes.
 The chosen format is not quite free: a frame costs the edge 54 ns more, or 0.15%, and two length bytes. The prefix's third
 added byte is a new field. An input stays at its size, since its record's length replaces that of its payload.
 
-The padding of a handshake request grew from 192 to 256 bytes, since a tagged reply with the longest values must fit into it.
+A wholly tagged reply with the longest values needed requests of 256 bytes instead of 192. On an uplink of 64 kbit/s, that raised the
+median recovery from 1.38 to 1.95 s over 40 seeds. `SiteStatus` and `Admission` therefore have a fixed prefix, which the table's
+last row predates, and the padding is unchanged.
 
 ## Details
 

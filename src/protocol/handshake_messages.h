@@ -13,9 +13,9 @@ namespace twinrender {
 inline constexpr ProtocolVersions client_protocol_versions{.min = 8, .max = 8};
 
 /// Requests are padded to this size and replies never exceed them, so an unvalidated address gets no more than it sent.
-inline constexpr std::size_t handshake_plaintext_size = 256;
+inline constexpr std::size_t handshake_plaintext_size = 192;
 /// An attach request is padded to this size, which has room for Admission::site_id.
-inline constexpr std::size_t attach_plaintext_size = handshake_plaintext_size + site_id_size_max + 5;
+inline constexpr std::size_t attach_plaintext_size = handshake_plaintext_size + site_id_size_max + 1;
 
 struct AddressCookie {
   Duration issue_time{};
@@ -153,6 +153,7 @@ struct SiteStatus {
           Compact(self.lateness_ms), self.history_id, Compact(self.join_load_delay_ms),
           Compact(self.recovery_load_delay_ms), self.render_latency_ms);
   }
+  static constexpr std::size_t fixed_field_count = 12;
 };
 
 struct Admission {
@@ -168,6 +169,7 @@ struct Admission {
   static void visit_fields(auto& self, auto& visit) {
     visit(self.boot_id, self.worker_index, self.nonce, self.attempt_id, self.site_id);
   }
+  static constexpr std::size_t fixed_field_count = 4;
 };
 
 struct Refusal {
@@ -183,6 +185,7 @@ struct AttachReply {
   std::variant<Admission, Refusal> decision;
 
   static void visit_fields(auto& self, auto& visit) { visit(self.epoch, self.decision); }
+  static constexpr std::size_t fixed_field_count = 1;
 };
 
 struct HandshakeReply {

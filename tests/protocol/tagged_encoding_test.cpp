@@ -212,6 +212,7 @@ TEST(MessageSizes, longest_handshake_replies_fit_their_requests) {
   Admission admission;
   Refusal refusal;
   FieldMaximizer{}(reply.status, admission, refusal);
+  reply.status.history_id.restore_tick = reply.status.history_id.backup_tick = tick_max;
   reply.attach = {std::numeric_limits<StreamEpoch>::max(), refusal};
   EXPECT_LE(encode_message(reply).size(), handshake_plaintext_size);
   reply.attach->decision = admission;
