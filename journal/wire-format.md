@@ -73,3 +73,10 @@ the good file, so a halted replica now finishes no snapshot.
 
 `tests/upgrade` compiles the nodes a second time from edited copies of twelve files. That keeps test-only branches out of the
 product, and shows that the recipe needs no other change. A run-time switch would have had both releases share one decoder.
+With the leader's re-encoding removed, the test of a whole upgrade fails.
+
+`benchmarks/rolling_upgrade.py build/release/bin --output DIR --players 200 --duration 85` ran once, on four cores with 29% of the
+CPU time stolen. It upgraded, downgraded and upgraded every node, in 11 to 13 s each, and activated the format. All 1,311 handovers
+were gated, none was cancelled, no client needed a recovery, and the four replicas had one hash. **The p99 freeze was 50 ms, not 0**,
+and 88% of the frames were predicted. The load generator itself lagged by up to 237 ms, and there was no control run without
+restarts, so the freeze of an upgrade remains to be measured, as do 2,000 players.
