@@ -45,5 +45,9 @@ These are all runs. The machine was shared, and its host took CPU time from the 
 | Surfaces | 201, one cancelled | 188 | 100 ms | 3.3% | not recorded | 47% |
 | Surfaces, 12 applications | 36 | 17 | 50 ms | 1.6% | 0.35% | 35% |
 | Surfaces, beside idle-priority loops that keep the cores awake | 200 | 82 | 100 ms | 0.94% | 0.16% | 8.5% |
+| **Surfaces, with those loops** | **200** | **0** | **0** | **0.0005%** | **0** | **0.8%** |
+| Pixels | 200 | 33 | 33 ms | 0.64% | 0.20% | 11% |
+| Pixels, with those loops | 200 | 41 | 33 ms | 0.36% | 0.03% | 7.9% |
 
-None shows a freeze of 0, and the control does not either. In the simulator, no refresh is missed in 140 handovers with seven kinds of decoder.
+Only the run with little stolen time has a freeze of 0, and no such run exists with pixels. In the others, most of the missed refreshes are late wake-ups of the
+application itself, and the control freezes too. The mean pose age was 94 ms in that run, and 40 ms in the control. In the simulator, no refresh is missed in 140 handovers with seven kinds of decoder.
