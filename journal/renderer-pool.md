@@ -69,3 +69,30 @@ fence of 4 ms cost 17% of the frames.
 If pooled renderers overload their cores or their device, all sessions are late until frame rates are lowered, after 1.1 s
 (`AsyncFrames.known_issue_a_sudden_overload`). One controller on the deadline margin should replace `EncodingPacer`, `CpuPacer` and the detectors.
 Encoders still run, and are created and destroyed, on the worker, since a `StreamCodec` belongs to one thread. `simulate` uses only inline renderers.
+
+## Results
+
+On real processes, in a virtual machine that other builds and tests saturated. These are all runs. The study's own cases use a synchronous `Renderer`, unchanged, through the installed package.
+
+| Trigger | Result | Stolen CPU time |
+| --- | --- | --- |
+| Fences of 6 ms on two workers | 16 of 16 players at the full rate, twice | Not recorded |
+| One hung engine process | No other player froze for over 50 ms, twice | Not recorded |
+| A load of 3 s, and 24 players of a killed edge | Recoveries in 200 ms and joins in 0.1 s, twice | Not recorded |
+| An edge's start, with 16 workers and loads of 1 s | 2.2 and 2.3 s | Not recorded |
+| Engine processes with 4 ms per frame, on two cores | 5 or 6 admitted. Before clients knew the latency, they missed 2.0, 2.2 and 0.1%; afterwards 0.0%. | 24, 10, 4 and 7% |
+
+`benchmarks/renderer_pool.py build/release/bin/emulated_engine --output DIR` uses an `AsyncRenderer` with a load of 3 s, a latency of 8 ms and a destructor of 200 ms:
+
+| Experiment | Result | Stolen CPU time |
+| --- | --- | --- |
+| `recoveries` | The last of 24 after 217, 467 and 233 ms | 4, 43 and 19% |
+| `arrivals` | 26 residents of a capacity of 31 missed 0.03% beside 50 arrivals | 4% |
+| `handovers` | **Failed:** 2 of 197, 30 of 238 and 8 of 228 froze. The inline stand-in game failed too, with 4 of 198. | 43, 19 and 39%; 28% |
+| `fence` | **Inconclusive:** without and with a fence, 4 and 12, 2 and 7, and 16 and 3 sessions were served. The first pair preceded `EncodingPacer`. | 8, 31 and 7% |
+
+Most gaps of `handovers` hit several edges at once, which suggests the machine. In the last pair of `fence`, on cores that other jobs shared, 19 sessions were admitted and most were then limited to about
+10 frames per second; the cause was not traced. Both goals hold in the simulator, and need a run on a quiet machine.
+
+Edge CPU time per frame of the stand-in game, with 150 players on one edge and 6.5% stolen: 37.1, 41.7 and 44.2 µs for 0.5.2, and in alternating runs 36.3, 43.0 and 43.2 µs for this build.
+On pooled threads it took 95 µs in one run, so `has_inline_renderers` saves about 50 µs per frame.
