@@ -95,6 +95,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 
 ## Testing and measurement
 
+- [The rush hour with quorums and pooled renderers](rush-hour-with-quorums.md)
 - [Deterministic simulation](simulator.md)
 - [Oracles for restarts, restores and divergence](simulator-oracles.md)
 - [Checking a history without storing it](history-checking.md)

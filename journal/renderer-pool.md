@@ -94,5 +94,8 @@ On real processes, in a virtual machine that other builds and tests saturated. T
 Most gaps of `handovers` hit several edges at once, which suggests the machine. In the last pair of `fence`, on cores that other jobs shared, 19 sessions were admitted and most were then limited to about
 10 frames per second; the cause was not traced. Both goals hold in the simulator, and need a run on a quiet machine.
 
+One later run on 3e50c87, beside three history checks and without a record of the stolen time, passed `fence` with 13 and 14 sessions. It **failed `handovers` again**, with
+8 of 240 frozen and a p99 of 17 ms, although it missed only 0.015% of all refreshes. The machine may therefore not be the only cause.
+
 Edge CPU time per frame of the stand-in game, with 150 players on one edge and 6.5% stolen: 37.1, 41.7 and 44.2 µs for 0.5.2, and in alternating runs 36.3, 43.0 and 43.2 µs for this build.
 On pooled threads it took 95 µs in one run, so `has_inline_renderers` saves about 50 µs per frame.

@@ -11,6 +11,7 @@ file(GLOB example_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/examples/engin
 add_library(engine_example_objects OBJECT ${example_sources})
 target_include_directories(engine_example_objects PRIVATE ${PROJECT_SOURCE_DIR}/include)
 
+target_compile_definitions(engine_test PRIVATE $<$<BOOL:${TWINRENDER_SANITIZERS}>:TWINRENDER_HAS_SANITIZERS>)
 # A program without the sanitizer's runtime cannot link an instrumented library.
 if(NOT TWINRENDER_SANITIZERS)
   foreach(engine sparks godot)

@@ -256,7 +256,7 @@ TEST_F(EngineRendererTest, a_completion_without_a_request_ends_the_engine) {
 }
 
 // A sanitizer's shadow memory exceeds any limit.
-#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
+#ifndef TWINRENDER_HAS_SANITIZERS
 TEST_F(EngineRendererTest, the_memory_limit_fails_only_the_allocation_of_the_engine) {
   settings.memory_bytes_max = std::uint64_t{256} << 20U;
   start_engine("allocate");
