@@ -18,23 +18,24 @@ struct EntityChange {
   std::uint64_t changed_bytes = ~std::uint64_t{0};
 };
 
-/// The game's entities and timers on a logic node, with a record of the current tick's changes.
-class EntityStore final : public World {
+/// The game's entities and timers on a logic node, with a record of the current tick's changes. The functions that
+/// World also has behave as documented there.
+class EntityStore {
  public:
   explicit EntityStore(std::int32_t view_range_cm) : grid_(view_range_cm) {}
 
-  [[nodiscard]] api::Tick get_tick() const override { return tick_; }
-  [[nodiscard]] const Entity* find_entity(EntityId id) const override { return entities_.find(id); }
+  [[nodiscard]] api::Tick get_tick() const { return tick_; }
+  [[nodiscard]] const Entity* find_entity(EntityId id) const { return entities_.find(id); }
   [[nodiscard]] std::vector<const Entity*> find_nearest(WorldPosition center, std::int32_t range_cm,
-                                                        std::size_t count_max) const override;
+                                                        std::size_t count_max) const;
   /// Returns the entities that find_nearest() examines, in unspecified order. They include its result.
   [[nodiscard]] std::vector<const Entity*> collect_candidates(WorldPosition center, std::int32_t range_cm,
                                                               std::size_t count_max) const;
   /// Ignores an avatar that has no session.
-  void put_entity(const Entity& entity) override;
+  void put_entity(const Entity& entity);
   /// Also cancels the entity's timer.
-  void remove_entity(EntityId id) override;
-  void set_timer(EntityId id, api::Tick tick) override;
+  void remove_entity(EntityId id);
+  void set_timer(EntityId id, api::Tick tick);
 
   /// Discards the record of the previous tick's changes.
   void begin_tick(Tick tick);

@@ -123,11 +123,17 @@ std::optional<std::string> LogicState::find_restore_refusal(const Backup& backup
 }
 
 bool LogicState::try_migrate_entities(EntityStore& entities, RulesVersion source_version, RulesVersion target_version) {
-  return try_call_rules(entities, "migrate_state", 0, [&] {
+  RulesWorld world(entities, rule_failures_);
+  const bool is_migrated = world.try_call("migrate_state", 0, [&] {
     // Every caller discards the entities after a failure, so they need no undo log.
     entities.commit_transaction();
-    rules_.migrate_state(entities, source_version, target_version);
+    rules_.migrate_state(world, source_version, target_version);
   });
+  if (!is_migrated) {
+    // A trial runs at a tick that this state has not reached.
+    rule_failures_.last_tick = get_tick();
+  }
+  return is_migrated;
 }
 
 bool LogicState::try_migrate_rules(RulesVersion version, Tick tick) {

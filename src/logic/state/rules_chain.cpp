@@ -21,10 +21,10 @@ const GameLogic* RulesChain::find_rules(RulesVersion version) const {
   return rules == rules_.end() ? nullptr : *rules;
 }
 
-void RulesChain::migrate_state(EntityStore& entities, RulesVersion source_version, RulesVersion target_version) const {
+void RulesChain::migrate_state(RulesWorld& world, RulesVersion source_version, RulesVersion target_version) const {
   for (const GameLogic* rules : rules_) {
     if (rules->get_rules_version() > source_version && rules->get_rules_version() <= target_version) {
-      rules->migrate_state(entities, entities.list_entity_ids());
+      rules->migrate_state(world, world.get_entities().list_entity_ids());
     }
   }
 }

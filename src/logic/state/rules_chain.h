@@ -1,6 +1,6 @@
 #pragma once
 
-#include "logic/state/entity_store.h"
+#include "logic/state/rules_world.h"
 #include "logic/tick_entry.h"
 
 namespace twinrender {
@@ -15,7 +15,7 @@ class RulesChain {
   [[nodiscard]] RulesVersion get_version_max() const { return rules_.back()->get_rules_version(); }
   [[nodiscard]] const GameLogic* find_rules(RulesVersion version) const;
   /// Runs the migration of each version above source_version, up to target_version.
-  void migrate_state(EntityStore& entities, RulesVersion source_version, RulesVersion target_version) const;
+  void migrate_state(RulesWorld& world, RulesVersion source_version, RulesVersion target_version) const;
 
  private:
   std::vector<const GameLogic*> rules_;  ///< Oldest first.
