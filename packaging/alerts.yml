@@ -48,7 +48,7 @@ groups:
           description: "Restart it with the build that wrote the log."
 
       - alert: TwinrenderNodeFailed
-        expr: twinrender_condition{code=~"missing_format|missing_rules|disk_blocked|lagging|lost_commits|site_lost|site_removed|local_address"} == 1
+        expr: twinrender_condition{code=~"missing_format|missing_rules|disk_blocked|lagging|lost_commits|site_lost|site_removed|missing_content|local_address"} == 1
         for: 1m
         labels:
           severity: critical

@@ -46,6 +46,7 @@ typedef struct twinrender_request {
   uint8_t* frame;
   /// Null unless the similarity gate compares the frame. It has one zero byte per pixel. Set those of cosmetic effects.
   uint8_t* cosmetic_mask;
+  uint32_t content_version;
 } twinrender_request;
 
 /// The flags of twinrender_engine_report_ready().

@@ -78,7 +78,8 @@ class FrameCodec {
 
 struct GameProfile {
   std::string name;
-  /// Equal on builds whose frames match. An edge refuses a client with another value before any overlap.
+  /// Names what a client must match, such as the payloads and the meaning of frames. An edge refuses a client with
+  /// another value before any overlap, unless compatibility_id_min permits it.
   std::uint64_t compatibility_id = 0;
   FrameFormat frame_format;
   std::int32_t view_range_cm = 15'000;
@@ -95,6 +96,12 @@ struct GameProfile {
   bool has_inline_renderers = false;
   /// As expected_frame_cost_us, for RendererUsage::device_time.
   std::uint32_t expected_device_cost_us = 0;
+  /// If it is not 0, an edge accepts clients from this id to compatibility_id.
+  std::uint64_t compatibility_id_min = 0;
+  /// The looks that this build can render, from 1. Raise the maximum with every change that alters a frame, and keep
+  /// rendering the earlier look while Scene::content_version asks for it. See docs/updates.md.
+  std::uint32_t content_version_min = 1;
+  std::uint32_t content_version_max = 1;
 };
 
 /// Everything that the service needs from a game. All functions are thread-safe.

@@ -28,6 +28,8 @@ struct Scene {
   const Entity* avatar = nullptr;
   /// The nearest entities in view range, without the avatar, in unspecified order.
   std::span<const Entity* const> entities;
+  /// The look to render, within the range of the GameProfile. It may change between any two scenes.
+  std::uint32_t content_version = 1;
 };
 
 /// One session's renderer. It may keep temporal state, such as exposure, that converges when two renderers get the

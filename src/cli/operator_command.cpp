@@ -204,6 +204,24 @@ void add_format_command(CLI::App& app) {
   });
 }
 
+void add_content_command(CLI::App& app) {
+  CLI::App* activate = app.add_subcommand("content", "Change the look of the game")
+                           ->require_subcommand(1)
+                           ->add_subcommand("activate", "Make all edges render a later or an earlier content version");
+  const CLI::Option* option = activate->add_option("version", "A content version that every live edge has")
+                                  ->required()
+                                  ->transform(make_decimal_transform())
+                                  ->check(CLI::Range(ContentVersion{1}, std::numeric_limits<ContentVersion>::max()));
+  set_config_callback(*activate, [option, timeout = add_timeout_option(*activate, 10)](const ClusterConfig& config) {
+    const auto version = option->as<ContentVersion>();
+    install_interrupt_notice();
+    const bool is_changed = ClusterAdmin(config).repeat_on_leader(
+        [&](const AdminClient& client) { client.activate_content(version); },
+        [&](const LogicStatus& leader) { return leader.replica.content_version == version; }, get_timeout(timeout));
+    fmt::print("content_version={} {}\n", version, is_changed ? "is active" : "was active, so nothing changed");
+  });
+}
+
 }  // namespace
 
 void add_operator_commands(CLI::App& app, CommandContext& /*context*/) {
@@ -212,6 +230,7 @@ void add_operator_commands(CLI::App& app, CommandContext& /*context*/) {
   add_member_command(app);
   add_site_command(app);
   add_format_command(app);
+  add_content_command(app);
 }
 
 }  // namespace twinrender

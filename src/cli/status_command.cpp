@@ -206,8 +206,9 @@ bool print_status(ClusterConfig config, std::optional<GeoPosition> position, boo
     print_replies({"LOGIC", "STATE", "ROLE", "TERM", "TICK", "SESSIONS", "EDGES", "COMMIT P99"}, config.logic_nodes,
                   logic_nodes);
     if (leader) {
-      fmt::print("rules_version={}\nformat_version={}\ncluster_id={}\n", leader->replica.rules_version,
-                 leader->replica.format_version, format_cluster_id(leader->consensus.cluster_id));
+      fmt::print("rules_version={}\ncontent_version={}\nformat_version={}\ncluster_id={}\n",
+                 leader->replica.rules_version, leader->replica.content_version, leader->replica.format_version,
+                 format_cluster_id(leader->consensus.cluster_id));
     }
     fmt::print("\n");
     if (is_by_site) {

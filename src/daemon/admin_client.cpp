@@ -115,6 +115,10 @@ void AdminClient::activate_format(FormatVersion version) const {
   send_command(admin_paths::activate_format, {{"format_version", version}});
 }
 
+void AdminClient::activate_content(ContentVersion version) const {
+  send_command(admin_paths::activate_content, {{"content_version", version}});
+}
+
 Bytes AdminClient::fetch_backup(const char* path) const {
   const std::string file = AdminClient(address_, secret_, timeout_ + backup_timeout).send_request(path);
   return {file.begin(), file.end()};

@@ -44,6 +44,7 @@ class AdminClient {
   void remove_site(const std::string& site_id) const;
   /// Repeat it until ReplicaStatus::format_version shows the result.
   void activate_format(FormatVersion version) const;
+  void activate_content(ContentVersion version) const;
   /// Returns the backup file at path, after up to backup_timeout.
   [[nodiscard]] Bytes fetch_backup(const char* path) const;
   /// Each new leader needs the file again.

@@ -12,6 +12,7 @@ inline constexpr const char* add_member = "/members/add";
 inline constexpr const char* remove_member = "/members/remove";
 inline constexpr const char* remove_site = "/sites/remove";
 inline constexpr const char* activate_format = "/format/activate";
+inline constexpr const char* activate_content = "/content/activate";
 inline constexpr const char* backup = "/backup";
 inline constexpr const char* restore = "/restore";
 inline constexpr const char* continue_restore = "/restore/continue";

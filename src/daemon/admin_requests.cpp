@@ -71,6 +71,14 @@ FormatVersion parse_format_version(const json& body) {
   return version.get<FormatVersion>();
 }
 
+ContentVersion parse_content_version(const json& body) {
+  const json& version = body.at("content_version");
+  if (!version.is_number_unsigned() || version == 0 || version > std::numeric_limits<ContentVersion>::max()) {
+    throw InputError("content_version must be a positive 32-bit integer");
+  }
+  return version.get<ContentVersion>();
+}
+
 double parse_drain_rate(const json& body, double default_sessions_per_s) {
   const double rate = body.value("sessions_per_s", default_sessions_per_s);
   if (rate <= 0 || rate > sessions_per_s_max) {

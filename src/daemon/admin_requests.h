@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "logic/consensus/consensus.h"
+#include "protocol/content_versions.h"
 #include "runtime/tls/connection.h"
 
 namespace twinrender {
@@ -38,6 +39,7 @@ struct RestoreOptions {
 [[nodiscard]] std::string parse_site_id(const nlohmann::json& body);
 /// Also refuses a version that this build lacks.
 [[nodiscard]] FormatVersion parse_format_version(const nlohmann::json& body);
+[[nodiscard]] ContentVersion parse_content_version(const nlohmann::json& body);
 [[nodiscard]] double parse_drain_rate(const nlohmann::json& body, double default_sessions_per_s);
 [[nodiscard]] bool parse_flag(const nlohmann::json& body, const char* key);
 

@@ -114,6 +114,7 @@ std::string LogicMetrics::format_metrics(const LogicStatus& status) const {
        {"logic_rules_version_max", status.replica.rules_version_max, "The newest version of the rules in this build."},
        {"logic_rules_awaited_members", status.replica.rules_awaited_member_ids.size(),
         "Members that a rollout waits for."},
+       {"logic_content_version", status.replica.content_version, "The active version of the game's content."},
        {"logic_format_version", status.replica.format_version, "The active version of the log's format."},
        {"logic_format_version_max", status.replica.format_version_max, "The newest format in this build."},
        {"logic_verified_tick", status.replica.verified_checkpoint.tick, "The last tick whose state hash was verified."},

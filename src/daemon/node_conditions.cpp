@@ -249,6 +249,16 @@ std::string describe_removed_site(const EdgeStatus& status) {
              : "";
 }
 
+std::string describe_missing_content(const EdgeStatus& status) {
+  const EdgeStatistics& statistics = status.statistics;
+  return statistics.content_version != 0 && !statistics.content_versions.contains(statistics.content_version)
+             ? fmt::format(
+                   "content_version={} is active, and this build has {} to {}, so the edge serves nobody. Start a "
+                   "build with that version, or run `twinrender content activate`",
+                   statistics.content_version, statistics.content_versions.min, statistics.content_versions.max)
+             : "";
+}
+
 /// Debian maps a machine's own name to 127.0.1.1. An address that is written as a local one is intended.
 std::string describe_local_address(const EdgeStatus& status) {
   if (!is_host_local(status.site.address) || status.configured_address.empty()) {
@@ -355,6 +365,7 @@ constexpr auto logic_condition_types = std::to_array<ConditionType<LogicStatus>>
 constexpr auto edge_condition_types = std::to_array<ConditionType<EdgeStatus>>({
     {"site_lost", true, describe_lost_site},
     {"site_removed", true, describe_removed_site},
+    {"missing_content", true, describe_missing_content},
     {"local_address", true, describe_local_address},
     {"slow_egress", false, describe_slowness<SlowCause::egress>},
     {"slow_receive_drops", false, describe_slowness<SlowCause::receive_drops>},

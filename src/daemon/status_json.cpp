@@ -170,9 +170,9 @@ TWINRENDER_DEFINE_JSON(Checkpoint, tick, state_hash)
 TWINRENDER_DEFINE_JSON(ReplicaHalt, cause, tick, rules_version, committed_hash, own_hash, format_version)
 TWINRENDER_DEFINE_JSON(RuleFailures, count, last_tick, last_description)
 TWINRENDER_DEFINE_JSON(ReplicaStatus, rules_version, rules_version_max, has_migration_failed, rules_awaited_member_ids,
-                       format_version, format_version_max, format_awaited_member_ids, verified_checkpoint, halt,
-                       is_disputed, restore_count, last_restore_id, last_restore_tick, replaced_world_tick,
-                       lag_tick_count, rule_failures)
+                       format_version, format_version_max, format_awaited_member_ids, content_version,
+                       verified_checkpoint, halt, is_disputed, restore_count, last_restore_id, last_restore_tick,
+                       replaced_world_tick, lag_tick_count, rule_failures)
 TWINRENDER_DEFINE_JSON(LogicStatistics, applied_tick, session_count, instance_count, entity_count,
                        subscribed_edge_count, applied_input_count, dropped_command_count, malformed_message_count,
                        feed_byte_count, feed_snapshot_count, peer_byte_count, entry_size_limit, deferred_share)
@@ -180,13 +180,15 @@ TWINRENDER_DEFINE_JSON(LogicStatus, id, cluster_name, role, is_ready, cpu_second
                        conditions, consensus, diagnostics, replica, statistics, commit_latency, members, sites,
                        leased_site_ids, orphaned_session_count)
 TWINRENDER_DEFINE_JSON(FeedStatistics, received_byte_count, snapshot_count, failover_count, malformed_message_count)
-TWINRENDER_DEFINE_JSON(EdgeStatistics, state_tick, feed_lag, is_ready, is_draining, are_migrations_paused,
-                       instance_count, twin_count, incoming_overlap_count, outgoing_overlap_count,
-                       stalled_session_count, capacity, capacity_limit, limited_instance_count, blocked_worker_count,
-                       slow_cause, slow_score, slow_period_count, rendered_frame_count, predicted_frame_count,
-                       retransmitted_frame_count, sent_byte_count, rejected_datagram_count, rate_limited_input_count,
-                       renderer_failure_count, admitted_count, refused_count, refused_player_count, feed,
-                       ready_renderer_count, loading_renderer_count, overdue_renderer_count, renderer_memory_bytes)
+TWINRENDER_DEFINE_JSON(ContentVersions, min, max)
+TWINRENDER_DEFINE_JSON(EdgeStatistics, state_tick, feed_lag, content_version, content_versions, is_ready, is_draining,
+                       are_migrations_paused, instance_count, twin_count, incoming_overlap_count,
+                       outgoing_overlap_count, stalled_session_count, capacity, capacity_limit, limited_instance_count,
+                       blocked_worker_count, slow_cause, slow_score, slow_period_count, rendered_frame_count,
+                       predicted_frame_count, retransmitted_frame_count, sent_byte_count, rejected_datagram_count,
+                       rate_limited_input_count, renderer_failure_count, admitted_count, refused_count,
+                       refused_player_count, feed, ready_renderer_count, loading_renderer_count, overdue_renderer_count,
+                       renderer_memory_bytes)
 TWINRENDER_DEFINE_JSON(SessionToken, key_id, session_id, expiry_unix_s)
 TWINRENDER_DEFINE_JSON(RetiredTokenKey, id, token_expiry_max_unix_s)
 TWINRENDER_DEFINE_JSON(EdgeStatus, site, cluster_name, cluster_id, cpu_seconds, certificate_expiry_unix_s, utilization,

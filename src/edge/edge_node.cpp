@@ -14,6 +14,20 @@ constexpr Duration busy_time_max = 100ms;
 /// Frames are rendered in batches, so the busy share of a few ticks or less says nothing about the load.
 constexpr Duration utilization_interval_min = 100ms;
 
+/// Throws std::invalid_argument if a range of profile is empty.
+ContentVersions get_content_versions(const GameProfile& profile) {
+  const ContentVersions versions{profile.content_version_min, profile.content_version_max};
+  if (!versions.contains(versions.min)) {
+    throw std::invalid_argument(
+        fmt::format("content_version_min={} must be from 1 to content_version_max={}", versions.min, versions.max));
+  }
+  if (profile.compatibility_id_min > profile.compatibility_id) {
+    throw std::invalid_argument(fmt::format("compatibility_id_min={} must be at most compatibility_id={}",
+                                            profile.compatibility_id_min, profile.compatibility_id));
+  }
+  return versions;
+}
+
 }  // namespace
 
 EdgeNode::EdgeNode(TimePoint now, EdgeSettings settings, const Game& game,
@@ -24,7 +38,7 @@ EdgeNode::EdgeNode(TimePoint now, EdgeSettings settings, const Game& game,
           {boot_id_, settings_.feed_node_count, settings_.preferred_feed_index, settings_.defect == hidden_state_defect,
            settings_.feed_node_ids, settings_.logic_nodes, settings_.cluster_id},
           game.get_profile(), feed_sender),
-      registrar_(settings_.site, boot_id_),
+      registrar_(settings_.site, boot_id_, get_content_versions(game.get_profile())),
       stalls_(settings_.site.position, boot_id_, settings_.poll_interval),
       lag_monitor_(feed_, view_),
       table_(feed_, settings_.worker_count),
@@ -186,7 +200,9 @@ EdgeStatistics EdgeNode::get_statistics() const {
   EdgeStatistics statistics{
       .state_tick = view_.get_state_tick(),
       .feed_lag = feed_lag == Duration::max() ? std::nullopt : std::optional(std::max(feed_lag, Duration{})),
-      .is_ready = registrar_.is_listed() && lag_monitor_.can_render(maintenance_time_),
+      .content_version = view_.versions.empty() ? 0 : view_.versions.back()->get_content_version(),
+      .content_versions = registrar_.get_content_versions(),
+      .is_ready = registrar_.is_listed() && !view_.is_content_missing() && lag_monitor_.can_render(maintenance_time_),
       .instance_count = static_cast<std::uint32_t>(table_.get_size()),
       .twin_count = counts.twin_count,
       .incoming_overlap_count = counts.incoming_overlap_count,

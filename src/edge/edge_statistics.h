@@ -8,8 +8,10 @@ namespace twinrender {
 
 struct EdgeStatistics {
   Tick state_tick = 0;
-  std::optional<Duration> feed_lag;  ///< Absent before the first committed tick.
-  bool is_ready = false;             ///< The feed is current, and is_awaiting_renderers is false.
+  std::optional<Duration> feed_lag;    ///< Absent before the first committed tick.
+  ContentVersion content_version = 0;  ///< Active, or 0 before the first committed tick.
+  ContentVersions content_versions;    ///< Of this build.
+  bool is_ready = false;               ///< The feed is current, and is_awaiting_renderers is false.
   bool is_draining = false;
   bool are_migrations_paused = false;
   std::uint32_t instance_count = 0;          ///< Served sessions, twins and reservations.

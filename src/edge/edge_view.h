@@ -56,6 +56,10 @@ struct EdgeView {
 
   [[nodiscard]] Tick get_state_tick() const { return versions.empty() ? 0 : versions.back()->get_tick(); }
 
+  [[nodiscard]] bool is_content_missing() const {
+    return !versions.empty() && !versions.back()->is_content_available();
+  }
+
   [[nodiscard]] const SessionView* find_session(SessionId session_id) const {
     return versions.empty() ? nullptr : versions.back()->find_session(session_id);
   }
@@ -64,7 +68,8 @@ struct EdgeView {
     return !versions.empty() && versions.back()->should_defer_inputs(session_id);
   }
 
-  /// Returns the latest state at or before state_tick_max, or nothing if none is within the prediction bound of tick.
+  /// Returns the latest state at or before state_tick_max, or nothing if none is within the prediction bound of tick,
+  /// or if this build lacks its content version.
   [[nodiscard]] std::optional<StateAtTick> find_state(Tick tick, Tick state_tick_max) const {
     for (std::size_t index = versions.size(); index-- > 0;) {
       const WorldVersion& version = *versions[index];
@@ -72,7 +77,7 @@ struct EdgeView {
         const bool is_in_empty_range =
             index + 1 < versions.size() && versions[index + 1]->get_previous_tick() == version.get_tick();
         const Tick state_tick = is_in_empty_range ? state_tick_max : version.get_tick();
-        if (tick - state_tick <= prediction_tick_count_max) {
+        if (tick - state_tick <= prediction_tick_count_max && version.is_content_available()) {
           return StateAtTick{&version, state_tick};
         }
         break;

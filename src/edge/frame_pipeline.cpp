@@ -115,7 +115,11 @@ bool FramePipeline::try_submit_frame(TimePoint now, Tick tick, Duration wait_tim
   const PoseSample& pose = schedule_.get_pose();
   const Tick previous_state_tick = schedule_.get_recorded_state_tick();
   schedule_.record_frame(state->state_tick);
-  Scene scene{.tick = tick, .state_tick = state->state_tick, .pose = pose.pose, .avatar = &session->avatar};
+  Scene scene{.tick = tick,
+              .state_tick = state->state_tick,
+              .pose = pose.pose,
+              .avatar = &session->avatar,
+              .content_version = state->version->get_content_version()};
   if (!try_finish_replay(scene)) {
     return false;
   }
@@ -190,9 +194,11 @@ void FramePipeline::advance_skipped_ticks(const Scene& scene, Tick previous_stat
     if (const SessionView* session = state ? record_.find_attached_session(*state->version) : nullptr) {
       previous_state_tick = state->state_tick;
       state->version->collect_visible_entities(*session, visibility_cache_, context_.entities);
-      renderer_->advance({tick, state->state_tick, scene.pose, &session->avatar, context_.entities});
+      renderer_->advance({tick, state->state_tick, scene.pose, &session->avatar, context_.entities,
+                          state->version->get_content_version()});
     } else {
-      advance_without_state(*renderer_, {tick, previous_state_tick, scene.pose, scene.avatar});
+      advance_without_state(*renderer_,
+                            {tick, previous_state_tick, scene.pose, scene.avatar, {}, scene.content_version});
     }
     ++warmup_tick_count_;
   }

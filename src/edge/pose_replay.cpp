@@ -44,6 +44,7 @@ void PoseReplay::follow_scene(const Scene& scene) {
   }
   tick_ = scene.tick;
   state_tick_ = scene.state_tick;
+  content_version_ = scene.content_version;
   pose_ = scene.pose;
   avatar_ = *scene.avatar;
 }
@@ -51,7 +52,8 @@ void PoseReplay::follow_scene(const Scene& scene) {
 void PoseReplay::advance_renderer(InstanceRenderer& renderer, ReplayBudget& budget) {
   for (; tick_ != 0 && !has_ended() && !budget.is_exhausted() && renderer.can_advance(); poses_.pop_front()) {
     const Tick tick = tick_ - poses_.size();
-    budget.advance_renderer(renderer, {tick, std::min(tick, state_tick_), poses_.front(), &avatar_});
+    budget.advance_renderer(renderer,
+                            {tick, std::min(tick, state_tick_), poses_.front(), &avatar_, {}, content_version_});
   }
 }
 

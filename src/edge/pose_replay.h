@@ -48,6 +48,7 @@ class PoseReplay {
   /// Of the last follow_scene().
   Tick tick_ = 0;
   Tick state_tick_ = 0;
+  ContentVersion content_version_ = 0;
   ViewPose pose_;
   Entity avatar_;
 };

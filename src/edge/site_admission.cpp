@@ -112,7 +112,8 @@ std::variant<Admission, Refusal> SiteAdmission::decide_attach(TimePoint now, con
 
 std::optional<AttemptReason> SiteAdmission::get_unavailability(TimePoint now, AttemptKind kind,
                                                                bool is_last_resort) const {
-  if ((drain_rate_ && (!is_last_resort || kind != AttemptKind::recovery)) || !site_.view.is_site_owner) {
+  if ((drain_rate_ && (!is_last_resort || kind != AttemptKind::recovery)) || !site_.view.is_site_owner ||
+      site_.view.is_content_missing()) {
     return AttemptReason::draining;
   }
   if (!site_.lag_monitor.can_render(now)) {
@@ -130,7 +131,11 @@ std::optional<AttemptReason> SiteAdmission::get_unavailability(TimePoint now, At
 
 std::optional<Refusal> SiteAdmission::find_refusal(TimePoint now, SessionId session_id,
                                                    const AttachRequest& request) const {
-  if (request.compatibility_id != site_.profile.compatibility_id || request.kind > AttemptKind::join ||
+  const GameProfile& profile = site_.profile;
+  const std::uint64_t id_min =
+      profile.compatibility_id_min != 0 ? profile.compatibility_id_min : profile.compatibility_id;
+  if (request.compatibility_id < id_min || request.compatibility_id > profile.compatibility_id ||
+      request.kind > AttemptKind::join ||
       (request.join_payload ? request.join_payload->size() > input_payload_size_max
                             : request.replaced_incarnation_id.has_value())) {
     return Refusal{AttemptReason::incompatible, refusal_retry_delay};

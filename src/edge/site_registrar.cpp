@@ -15,7 +15,7 @@ std::optional<RegisterSiteCommand> SiteRegistrar::take_command(TimePoint now, Ti
       now - submit_time_ >= (is_pending ? retry_interval : renewal_interval)) {
     submit_time_ = now;
     is_answer_pending_ = true;
-    return RegisterSiteCommand{site_, boot_id_, state_tick};
+    return RegisterSiteCommand{site_, boot_id_, state_tick, content_versions_};
   }
   return std::nullopt;
 }

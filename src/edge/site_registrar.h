@@ -24,13 +24,15 @@ struct SiteRegistration {
 /// Obtains and renews the lease on an edge's site id.
 class SiteRegistrar {
  public:
-  SiteRegistrar(SiteDescriptor site, BootId boot_id) : site_(std::move(site)), boot_id_(boot_id) {}
+  SiteRegistrar(SiteDescriptor site, BootId boot_id, ContentVersions content_versions = {})
+      : site_(std::move(site)), boot_id_(boot_id), content_versions_(content_versions) {}
 
   /// Returns the registration if it is due. state_tick is 0 before the first state.
   [[nodiscard]] std::optional<RegisterSiteCommand> take_command(TimePoint now, Tick state_tick);
   void handle_lease(const SiteLease& lease, Tick entry_tick);
 
   [[nodiscard]] const SiteRegistration& get_registration() const { return registration_; }
+  [[nodiscard]] const ContentVersions& get_content_versions() const { return content_versions_; }
   /// Returns true if the directory leads clients to this edge. An edge that restarts at its address need not wait for
   /// its predecessor's lease.
   [[nodiscard]] bool is_listed() const {
@@ -42,6 +44,7 @@ class SiteRegistrar {
  private:
   SiteDescriptor site_;
   BootId boot_id_;
+  ContentVersions content_versions_;
   SiteRegistration registration_;
   bool has_owned_ = false;
   bool is_answer_pending_ = false;  ///< The last command may have been lost.

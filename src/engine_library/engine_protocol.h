@@ -46,6 +46,7 @@ struct EngineRequest {
   std::uint8_t slot_index = 0;
   std::uint16_t buffer_index = 0;
   std::uint16_t has_mask = 0;
+  std::uint64_t content_version = 0;
 };
 static_assert(std::has_unique_object_representations_v<EngineRequest>);
 

@@ -114,7 +114,8 @@ class EngineRenderer final : public AsyncRenderer {
                   static_cast<std::uint8_t>(type),
                   static_cast<std::uint8_t>(slot_index),
                   static_cast<std::uint16_t>(request.buffer_index),
-                  static_cast<std::uint16_t>(has_mask)},
+                  static_cast<std::uint16_t>(has_mask),
+                  scene.content_version},
                  {request.buffer_index, request.frame, has_mask ? request.cosmetic_mask : MutableByteView{}});
   }
 

@@ -661,6 +661,7 @@ ReplicaStatus LogicNode::get_replica_status() const {
                        .has_migration_failed = node.replica_.has_migration_failed(),
                        .format_version = node.state_.get_format_version(),
                        .format_version_max = tick_entry_version,
+                       .content_version = node.state_.get_site_registry().get_content_version(),
                        .verified_checkpoint = node.replica_.get_verified(),
                        .halt = node.replica_.get_halt(),
                        .is_disputed = node.replica_.is_disputed(),

@@ -13,6 +13,15 @@ void OperatorRequests::add_command(TimePoint now, Command command, TimePoint dea
   commands_.push_back({std::move(command), deadline});
 }
 
+std::optional<std::string> OperatorRequests::request_content(TimePoint now, ContentVersion version,
+                                                             TimePoint deadline) {
+  std::optional<std::string> refusal = state_.get_site_registry().find_content_refusal(version);
+  if (!refusal) {
+    add_command(now, ActivateContentCommand{version}, deadline);
+  }
+  return refusal;
+}
+
 std::optional<std::string> OperatorRequests::stage_restore(TimePoint now, RestoreRequest request,
                                                            const Backup& backup) {
   discard_expired_requests(now);

@@ -18,6 +18,8 @@ class OperatorRequests {
       : state_(state), get_rules_version_min_(std::move(get_rules_version_min)) {}
 
   void add_command(TimePoint now, Command command, TimePoint deadline);
+  /// Returns the reason if the live edges do not permit that version.
+  [[nodiscard]] std::optional<std::string> request_content(TimePoint now, ContentVersion version, TimePoint deadline);
   /// It takes effect if every member reports that version before deadline.
   void request_format(FormatVersion version, TimePoint deadline) {
     format_version_ = version;

@@ -39,6 +39,7 @@ struct ReplicaStatus {
   FormatVersion format_version_max = 0;  ///< The newest in this build.
   /// On the leader: the members that lack the newest format of any member.
   std::vector<NodeId> format_awaited_member_ids;
+  ContentVersion content_version = 0;  ///< Active. 0 before the first edge has registered.
   /// The last checkpoint at which this replica's hash equalled the committed one.
   Checkpoint verified_checkpoint;
   std::optional<ReplicaHalt> halt;

@@ -60,7 +60,8 @@ bool is_permitted_for_edge(const Command& command, BootId boot_id) {
   if (const auto* report = std::get_if<ReportStallsCommand>(&command)) {
     return boot_id != 0 && report->boot_id == boot_id;
   }
-  return !std::holds_alternative<RemoveSiteCommand>(command) && !std::holds_alternative<RestorePartCommand>(command);
+  return !std::holds_alternative<RemoveSiteCommand>(command) && !std::holds_alternative<RestorePartCommand>(command) &&
+         !std::holds_alternative<ActivateContentCommand>(command);
 }
 
 }  // namespace twinrender

@@ -5,6 +5,7 @@
 #include <optional>
 #include <variant>
 
+#include "protocol/content_versions.h"
 #include "protocol/handover.h"
 #include "protocol/identifiers.h"
 #include "protocol/incarnation.h"
@@ -97,8 +98,11 @@ struct RegisterSiteCommand {
   SiteDescriptor site;
   BootId boot_id = 0;     ///< 0 takes no lease.
   Tick request_tick = 0;  ///< The edge's state tick, which proves that it ran at that tick.
+  ContentVersions content_versions;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.site, self.boot_id, self.request_tick); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.site, self.boot_id, self.request_tick, self.content_versions);
+  }
 };
 
 /// Only from an operator. The site stays removed for as long as its edge keeps running.
@@ -153,9 +157,16 @@ struct ReportStallsCommand {
   }
 };
 
-using Command =
-    std::variant<InputCommand, AttachCommand, DetachCommand, RenewCommand, CloseCommand, RegisterSiteCommand,
-                 RemoveSiteCommand, AdvanceClockCommand, RestorePartCommand, ReportStallsCommand>;
+/// Only from an operator. It has no effect if SiteRegistry::find_content_refusal() has a reason.
+struct ActivateContentCommand {
+  ContentVersion version = 0;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.version); }
+};
+
+using Command = std::variant<InputCommand, AttachCommand, DetachCommand, RenewCommand, CloseCommand,
+                             RegisterSiteCommand, RemoveSiteCommand, AdvanceClockCommand, RestorePartCommand,
+                             ReportStallsCommand, ActivateContentCommand>;
 template <>
 inline constexpr Encoding message_encoding<Command> = Encoding::delimited;
 

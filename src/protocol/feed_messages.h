@@ -197,12 +197,14 @@ struct FeedUpdate {
   /// Present in a snapshot, and when it changes.
   std::optional<HistoryId> history_id;
   TaggedPosition position;  ///< Of the entry.
+  /// Active at the end of the entry, or 0 until the cluster's first edge has registered.
+  ContentVersion content_version = 0;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.subscription_id, self.clock, self.tick, self.previous_tick, self.is_snapshot, self.cell_changes,
           self.dropped_cell_keys, self.inputs, self.sessions, self.rejections, self.site_changes, self.deferred_share,
           self.site_lease, self.members, self.stall_digest, Compact(self.corrected_tick), self.history_id,
-          self.position);
+          self.position, self.content_version);
   }
   static constexpr std::size_t fixed_field_count = 1;
 };

@@ -16,7 +16,8 @@ constexpr std::size_t preloaded_positions_per_entity = 4;
 WorldVersion::WorldVersion(const GameProfile& profile, bool should_corrupt_entities)
     : grid_(profile.view_range_cm),
       visible_entity_count_max_(profile.visible_entity_count_max),
-      corruption_mask_(should_corrupt_entities ? 1 : 0) {}
+      corruption_mask_(should_corrupt_entities ? 1 : 0),
+      content_versions_{profile.content_version_min, profile.content_version_max} {}
 
 WorldVersionPointer WorldVersion::apply_update(const FeedUpdate& update) const {
   if (update.tick <= update.previous_tick || (!update.is_snapshot && update.previous_tick != tick_)) {
@@ -25,6 +26,7 @@ WorldVersionPointer WorldVersion::apply_update(const FeedUpdate& update) const {
   const auto next = std::make_shared<WorldVersion>(*this);
   next->tick_ = update.tick;
   next->deferred_share_ = update.deferred_share;
+  next->content_version_ = update.content_version != 0 ? update.content_version : content_versions_.max;
   next->previous_tick_ = update.previous_tick;
   next->history_id_ = update.history_id.value_or(history_id_);
 

@@ -49,6 +49,9 @@ class WorldVersion {
   /// Returns the tick of the preceding log entry. The ticks between the two are committed and empty.
   [[nodiscard]] Tick get_previous_tick() const { return previous_tick_; }
   [[nodiscard]] const HistoryId& get_history_id() const { return history_id_; }
+  /// Returns this build's newest until the log has one.
+  [[nodiscard]] ContentVersion get_content_version() const { return content_version_; }
+  [[nodiscard]] bool is_content_available() const { return content_versions_.contains(content_version_); }
   /// Returns whether the logic tier is overloaded and asks for no inputs of the session until a later version.
   [[nodiscard]] bool should_defer_inputs(SessionId session_id) const {
     return is_session_deferred(session_id, tick_, deferred_share_);
@@ -85,6 +88,8 @@ class WorldVersion {
   std::uint32_t visible_entity_count_max_;
   std::uint8_t corruption_mask_;
   DeferredShare deferred_share_ = 0;
+  ContentVersions content_versions_;
+  ContentVersion content_version_ = content_versions_.max;
   Tick tick_ = 0;
   Tick previous_tick_ = 0;
   HistoryId history_id_;

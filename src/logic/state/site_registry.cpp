@@ -1,5 +1,7 @@
 #include "logic/state/site_registry.h"
 
+#include <fmt/ranges.h>
+
 #include "logic/state/format_migration.h"
 #include "world/site_table.h"
 
@@ -11,6 +13,7 @@ namespace {
 constexpr std::uint64_t restart_lead_entry_count = site_lease_entry_count / 4;
 static_assert(disconnection_entry_count + disconnection_check_entry_count + restart_lead_entry_count <=
               site_lease_entry_count);
+constexpr std::size_t named_site_count_max = 10;
 
 }  // namespace
 
@@ -37,6 +40,7 @@ bool SiteRegistry::apply_command(const RegisterSiteCommand& command) {
     }
     records_.emplace(command.site.id, Record{{command}, entry_number_});
   }
+  content_version_ = content_version_ != 0 ? content_version_ : command.content_versions.max;
   return apply_site_change(sites_, command) || was_withdrawn;
 }
 
@@ -45,6 +49,38 @@ bool SiteRegistry::apply_command(const RemoveSiteCommand& command) {
     entry->second.lease.is_removed = true;
   }
   return apply_site_change(sites_, command);
+}
+
+void SiteRegistry::apply_command(const ActivateContentCommand& command) {
+  if (!find_content_refusal(command.version)) {
+    content_version_ = command.version;
+  }
+}
+
+std::optional<std::string> SiteRegistry::find_content_refusal(ContentVersion version) const {
+  bool is_available = false;
+  std::vector<std::string_view> lacking_ids;
+  for (const auto& [site_id, record] : records_) {
+    if (has_expired(record) || record.lease.is_removed) {
+      continue;
+    }
+    const ContentVersions& versions = record.lease.owner.content_versions;
+    if (versions.contains(version)) {
+      is_available = true;
+    } else if (versions.contains(content_version_)) {
+      lacking_ids.push_back(site_id);
+    }
+  }
+  if (!is_available) {
+    return fmt::format("no live edge has content_version={}", version);
+  }
+  if (lacking_ids.empty()) {
+    return std::nullopt;
+  }
+  const std::size_t lacking_count = lacking_ids.size();
+  lacking_ids.resize(std::min(lacking_count, named_site_count_max));
+  return fmt::format("content_version={} is missing on {} of the live edges, such as {}; update or stop them", version,
+                     lacking_count, lacking_ids);
 }
 
 std::vector<std::string> SiteRegistry::withdraw_silent_sites() {
@@ -105,13 +141,16 @@ struct SiteRegistry::Stored {
   SiteList sites;
   std::uint64_t entry_number = 0;
   std::vector<Record> records;
+  ContentVersion content_version = 0;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.entry_number, self.sites, self.records); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.entry_number, self.sites, self.records, self.content_version);
+  }
   static constexpr std::size_t fixed_field_count = 1;
 };
 
 void SiteRegistry::save(WireWriter& writer, FormatVersion format_version) const {
-  Stored stored{sites_, entry_number_};
+  Stored stored{sites_, entry_number_, {}, content_version_};
   for (const auto& [site_id, record] : records_) {
     stored.records.push_back(record);
   }
@@ -139,6 +178,7 @@ void SiteRegistry::load(WireReader& reader, std::uint32_t snapshot_version) {
   *this = {};
   sites_ = std::move(stored.sites);
   entry_number_ = stored.entry_number;
+  content_version_ = stored.content_version;
   for (const Record& record : stored.records) {
     records_.emplace(record.lease.owner.site.id, record);
   }

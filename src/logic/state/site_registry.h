@@ -20,13 +20,19 @@ inline constexpr std::uint64_t disconnection_check_entry_count = site_lease_entr
 /// After this long without a renewal, which outlasts a restart, a site leaves the lists of edges and clients.
 inline constexpr std::uint64_t withdrawal_entry_count = 10 * ticks_per_second;
 
-/// The replicated list of sites, and the running edge that holds each site's id.
+/// The replicated list of sites, the running edge that holds each site's id, and the content version that they render.
 class SiteRegistry {
  public:
   void begin_entry() { ++entry_number_; }
   /// Both return true if the advertised sites may have changed.
   bool apply_command(const RegisterSiteCommand& command);
   bool apply_command(const RemoveSiteCommand& command);
+  void apply_command(const ActivateContentCommand& command);
+
+  /// A cluster starts with the newest version of the first edge that registers. Returns 0 before that.
+  [[nodiscard]] ContentVersion get_content_version() const { return content_version_; }
+  /// Returns a reason unless some live edge has version, and so does each that can render the active one.
+  [[nodiscard]] std::optional<std::string> find_content_refusal(ContentVersion version) const;
 
   /// Returns the ids that are no longer advertised from this entry on. Their next registration ends that.
   [[nodiscard]] std::vector<std::string> withdraw_silent_sites();
@@ -69,6 +75,7 @@ class SiteRegistry {
   }
 
   std::uint64_t entry_number_ = 0;
+  ContentVersion content_version_ = 0;
   SiteList sites_;
   absl::btree_map<std::string, Record> records_;
 };
