@@ -17,6 +17,7 @@ class Rules final : public GameLogic {
   [[nodiscard]] EntityId predict_input_target(const Entity& avatar, api::Tick tick, ByteView payload) const override;
   void handle_timer(World& world, EntityId id) const override { world.remove_entity(id); }
   void close_session(World& /*world*/, api::SessionId /*session_id*/) const override {}
+  [[nodiscard]] bool is_thread_safe() const override { return true; }
 };
 
 }  // namespace twinrender::creatures

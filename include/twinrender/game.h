@@ -13,6 +13,15 @@
 
 namespace twinrender {
 
+/// An entity as it was at the start of the tick. World::find_entity() returns its current state, if it still exists.
+struct NearbyEntity {
+  EntityId id = 0;
+  WorldPosition position;
+  std::uint32_t kind = 0;
+
+  bool operator==(const NearbyEntity&) const = default;
+};
+
 /// All logical state of the game. The service snapshots, hashes and replicates it.
 /// A returned pointer is valid until the next change. Two pointers to one entity may differ, so compare ids.
 class World {
@@ -24,6 +33,18 @@ class World {
   /// Returns up to count_max entities within range_cm of center, ordered by distance, then by id.
   [[nodiscard]] virtual std::vector<const Entity*> find_nearest(WorldPosition center, std::int32_t range_cm,
                                                                 std::size_t count_max) const = 0;
+  /// As find_nearest(), for the world before this tick's timers and inputs. The result does not depend on other
+  /// players' inputs of this tick, so thread-safe rules that use it run in parallel even in a crowd. The default is for
+  /// a game's own test doubles, and reads the current state.
+  [[nodiscard]] virtual std::vector<NearbyEntity> find_nearest_at_tick_start(WorldPosition center,
+                                                                             std::int32_t range_cm,
+                                                                             std::size_t count_max) const {
+    std::vector<NearbyEntity> entities;
+    for (const Entity* entity : find_nearest(center, range_cm, count_max)) {
+      entities.push_back({entity->id, entity->position, entity->kind});
+    }
+    return entities;
+  }
   /// Creates or replaces the entity with entity.id.
   virtual void put_entity(const Entity& entity) = 0;
   /// Has no effect on an avatar, which lasts as long as its session.
@@ -53,6 +74,12 @@ class GameLogic {
   virtual void handle_timer(World& world, EntityId id) const = 0;
   /// The service removes the avatar afterwards.
   virtual void close_session(World& world, api::SessionId session_id) const = 0;
+
+  /// Return true if apply_input() and predict_input_target() change nothing but their World, not even a cache or a
+  /// counter. A node then runs expensive inputs on several threads, with exactly the result of running them in log
+  /// order. It may call apply_input() more than once for an input, and keeps the changes of one call. See
+  /// docs/rules.md.
+  [[nodiscard]] virtual bool is_thread_safe() const { return false; }
 
   /// At least 1. Raise it with every change that can alter a result, and keep the earlier rules in
   /// get_previous_rules(). The log records the version under which each entry is applied.

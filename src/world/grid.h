@@ -40,10 +40,6 @@ class Grid {
   /// In grid units.
   [[nodiscard]] std::int32_t get_cell_size() const { return cell_size_; }
   [[nodiscard]] SquaredDistance get_cell_area() const { return cell_size_ * cell_size_; }
-  /// Returns true if a neighborhood covers range_cm and its distances are not rounded.
-  [[nodiscard]] bool is_exact_within(std::int32_t range_cm) const {
-    return unit_shift_ == 0 && range_cm <= view_range_cm_;
-  }
 
   /// Requires 0 <= distance_cm <= get_view_range_cm().
   [[nodiscard]] SquaredDistance square_distance(std::int32_t distance_cm) const {
@@ -89,20 +85,26 @@ class Grid {
     }
   }
 
-  /// Calls visit(CellKey) for each cell that is exactly radius columns or rows from center, and no more of either.
-  static void visit_ring(CellKey center, int radius, auto&& visit) {
+  /// Calls visit(CellKey, east_gap_cm, north_gap_cm) for each cell that is exactly radius columns or rows from the cell
+  /// of center, and no more of either. The gaps are lower bounds of the offsets from center to a position in the cell.
+  void visit_ring(WorldPosition center, int radius, auto&& visit) const {
+    const Coordinate east = split(center.east_cm);
+    const Coordinate north = split(center.north_cm);
     for (int column = -radius; column <= radius; ++column) {
       const int row_step = column == -radius || column == radius ? 1 : 2 * radius;
       for (int row = -radius; row <= radius; row += row_step) {
-        visit(make_key(static_cast<std::uint32_t>(center >> 32U) + column, static_cast<std::uint32_t>(center) + row));
+        visit(make_key(east.index + column, north.index + row), get_gap_cm(east.offset, column),
+              get_gap_cm(north.offset, row));
       }
     }
   }
 
-  /// The rings up to radius around the cell of a position contain everything within the returned distance of it.
-  [[nodiscard]] std::int32_t get_ring_range_cm(int radius) const {
-    return static_cast<std::int32_t>(std::min<std::int64_t>((std::int64_t{cell_size_} << unit_shift_) * radius,
-                                                            std::numeric_limits<std::int32_t>::max()));
+  /// Returns a lower bound of the distance from center to the cells of visit_ring().
+  [[nodiscard]] std::int64_t get_ring_gap_cm(WorldPosition center, int radius) const {
+    const std::int32_t east = split(center.east_cm).offset;
+    const std::int32_t north = split(center.north_cm).offset;
+    return std::min(
+        {get_gap_cm(east, -radius), get_gap_cm(east, radius), get_gap_cm(north, -radius), get_gap_cm(north, radius)});
   }
 
  private:
@@ -122,6 +124,12 @@ class Grid {
     const std::int32_t units = coordinate_cm >> unit_shift_;
     const std::int32_t borrow = units % cell_size_ < 0 ? 1 : 0;
     return {static_cast<std::uint32_t>(units / cell_size_ - borrow), units % cell_size_ + borrow * cell_size_};
+  }
+
+  /// Returns a lower bound of the distance from any position within the grid unit at offset to the cell at cell_offset.
+  [[nodiscard]] std::int64_t get_gap_cm(std::int32_t offset, std::int64_t cell_offset) const {
+    return std::max<std::int64_t>({cell_offset * cell_size_ - offset - 1, offset - (cell_offset + 1) * cell_size_, 0})
+           << unit_shift_;
   }
 
   [[nodiscard]] SquaredDistance square_gap(std::int32_t offset, int cell_offset) const {

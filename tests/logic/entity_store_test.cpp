@@ -52,7 +52,8 @@ TEST(EntityStore, find_nearest_beyond_the_view_range_examines_only_nearby_entiti
       const std::size_t count_max = 1 + random() % 50;
       ASSERT_EQ(copy_entities(store.find_nearest(center, range_cm, count_max)),
                 find_nearest_by_brute_force(entities, center, range_cm, count_max));
-      ASSERT_LT(store.collect_candidates(center, range_cm, count_max).size(), entities.size() / 20);
+      std::vector<NearbyEntity> result;
+      ASSERT_LT(store.collect_nearest({center, range_cm, count_max}, result), entities.size() / 20);
     }
   }
 }
@@ -75,6 +76,58 @@ TEST(EntityStore, find_nearest_sees_changes_after_an_earlier_query) {
     ASSERT_EQ(copy_entities(store.find_nearest(entity.position, range_cm, 20)),
               find_nearest_by_brute_force(entities, entity.position, range_cm, 20))
         << "step=" << step;
+  }
+}
+
+TEST(EntityStore, find_nearest_in_a_crowd_examines_few_entities_at_any_range) {
+  std::mt19937 random(1);
+  for (const std::int32_t radius_cm : {0, 15'000}) {
+    std::uniform_int_distribution coordinate(-radius_cm, radius_cm);
+    EntityStore store(15'000);
+    std::vector<Entity> entities;
+    for (EntityId index = 0; index < 30'000; ++index) {
+      entities.push_back({.id = game_entity_bit | index, .position = {coordinate(random), coordinate(random)}});
+      store.put_entity(entities.back());
+    }
+    for (const std::int32_t range_cm : {15'000, 20'000, std::numeric_limits<std::int32_t>::max()}) {
+      for (const WorldPosition center : {entities[0].position, entities[1].position, {16'000, 100}, {-100, -16'000}}) {
+        ASSERT_EQ(copy_entities(store.find_nearest(center, range_cm, 8)),
+                  find_nearest_by_brute_force(entities, center, range_cm, 8));
+        std::vector<NearbyEntity> result;
+        EXPECT_LT(store.collect_nearest({center, range_cm, 8}, result), entities.size() / 30);
+      }
+    }
+  }
+}
+
+TEST(EntityStore, find_nearest_at_tick_start_ignores_the_changes_of_the_tick) {
+  for (std::uint32_t seed = 0; seed < 40; ++seed) {
+    std::mt19937 random(seed);
+    const std::int32_t extent_cm = std::array{10, 10'000, 100'000}[seed % 3];
+    std::uniform_int_distribution coordinate(-extent_cm, extent_cm);
+    EntityStore store(seed % 2 == 0 ? 15'000 : 30'001);
+    std::vector<Entity> entities;
+    for (std::uint32_t tick = 1; tick < 20; ++tick) {
+      store.begin_tick(tick);
+      const std::vector<Entity> start_entities = entities;
+      for (std::uint32_t step = 0; step < 60; ++step) {
+        const Entity entity{
+            .id = game_entity_bit | random() % 100, .position = {coordinate(random), coordinate(random)}, .kind = step};
+        std::erase_if(entities, [&](const Entity& other) { return other.id == entity.id; });
+        step % 4 == 0 ? store.remove_entity(entity.id) : store.put_entity(entities.emplace_back(entity));
+        // The first query comes in the middle of a tick.
+        if (tick > 2 && random() % 8 == 0) {
+          const NearestQuery query{entity.position, random() % 4 == 0 ? 10'000'000 : extent_cm, random() % 120};
+          std::vector<NearbyEntity> expected;
+          std::ranges::transform(
+              find_nearest_by_brute_force(start_entities, query.center, query.range_cm, query.count_max),
+              std::back_inserter(expected), describe_entity);
+          ASSERT_EQ(store.find_nearest_at_tick_start(query), expected) << "seed=" << seed << " tick=" << tick;
+          ASSERT_EQ(copy_entities(store.find_nearest(query.center, query.range_cm, query.count_max)),
+                    find_nearest_by_brute_force(entities, query.center, query.range_cm, query.count_max));
+        }
+      }
+    }
   }
 }
 

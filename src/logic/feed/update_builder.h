@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <map>

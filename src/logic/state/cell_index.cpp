@@ -14,12 +14,21 @@ constexpr std::size_t direct_change_id_count_max = 1024;
 }  // namespace
 
 std::span<const EntityId> CellIndex::get_entity_ids(CellKey key) {
-  apply_changes();
+  if (!changes_.empty()) {
+    apply_changes();
+  }
   if (!toggled_ids_.empty()) {
     merge_toggled_ids(key);
   }
   const auto cell = cells_.find(key);
   return cell != cells_.end() ? std::span(cell->second) : std::span<const EntityId>{};
+}
+
+void CellIndex::flush_changes() {
+  apply_changes();
+  while (!toggled_ids_.empty()) {
+    merge_toggled_ids(toggled_ids_.begin()->first);
+  }
 }
 
 void CellIndex::queue_change(const Change& change) {

@@ -16,6 +16,8 @@ class CellIndex {
   void remove_entity(CellKey key, EntityId id) { queue_change({key, id, false}); }
   /// Returns them in ascending order. The result is valid until the next change.
   [[nodiscard]] std::span<const EntityId> get_entity_ids(CellKey key);
+  /// Afterwards get_entity_ids() writes nothing until the next change, so threads may call it concurrently.
+  void flush_changes();
 
  private:
   struct Change {

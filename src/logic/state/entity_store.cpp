@@ -1,25 +1,13 @@
 #include "logic/state/entity_store.h"
 
 #include "world/cell_edits.h"
-#include "world/nearest_entities.h"
 #include "world/state_hash.h"
 
 namespace twinrender {
 namespace {
 
-void append_pointers(std::span<const Entity> entities, std::vector<const Entity*>& pointers) {
-  for (const Entity& entity : entities) {
-    pointers.push_back(&entity);
-  }
-}
-
-}  // namespace
-namespace {
-
 /// The timer queue is rebuilt when cancellations have made it this many times as large as necessary.
 constexpr std::size_t queued_timer_factor_max = 32;
-/// Each insertion or removal moves half of a query cell, and this many cost about as much as loading it again.
-constexpr std::size_t query_cell_resize_count_max = 64;
 
 bool is_avatar(EntityId id) {
   return (id & game_entity_bit) == 0;
@@ -27,16 +15,6 @@ bool is_avatar(EntityId id) {
 
 std::uint64_t hash_timer(EntityId id, Tick tick) {
   return extend_hash(extend_hash(0, id), tick);
-}
-
-/// Saturates above the square of every valid range.
-std::uint64_t compute_squared_distance(WorldPosition first, WorldPosition second) {
-  const auto square_offset = [](std::int64_t offset_cm) {
-    const std::uint64_t magnitude = std::min(std::abs(offset_cm), std::int64_t{1} << 31U);
-    return magnitude * magnitude;
-  };
-  return square_offset(std::int64_t{first.east_cm} - second.east_cm) +
-         square_offset(std::int64_t{first.north_cm} - second.north_cm);
 }
 
 }  // namespace
@@ -48,90 +26,37 @@ std::vector<EntityId> EntityStore::list_entity_ids() const {
   return ids;
 }
 
-const Cell* EntityStore::load_query_cell(CellKey key) const {
-  if (const auto cell = query_cells_.find(key); cell != query_cells_.end()) {
-    cell->second.resize_count = 0;
-    return &cell->second.cell;
-  }
-  const std::span<const EntityId> ids = get_cell_entity_ids(key);
-  if (ids.empty()) {
-    return nullptr;
-  }
-  prefetch_entities(ids);
-  Cell* cell = &query_cells_[key].cell;
-  for (const EntityId id : ids) {
-    cell->put_entity(grid_, *find_entity(id));
-  }
-  return cell;
+std::size_t EntityStore::collect_nearest(const NearestQuery& query, std::vector<NearbyEntity>& result) const {
+  current_index_.apply_moves(*this);
+  return current_index_.find_nearest(*this, query, result);
 }
 
 std::vector<const Entity*> EntityStore::find_nearest(WorldPosition center, std::int32_t range_cm,
                                                      std::size_t count_max) const {
-  if (range_cm < 0 || count_max == 0) {
-    return {};
-  }
-  std::vector<const Entity*> entities = collect_candidates(center, range_cm, count_max);
-  std::erase_if(entities, [&](const Entity* entity) {
-    return compute_squared_distance(center, entity->position) > compute_squared_distance({}, {range_cm, 0});
-  });
-  const auto end = entities.begin() + std::min(count_max, entities.size());
-  std::ranges::partial_sort(entities, end, {}, [&](const Entity* entity) {
-    return std::pair(compute_squared_distance(center, entity->position), entity->id);
-  });
-  entities.erase(end, entities.end());
+  std::vector<NearbyEntity> nearest;
+  collect_nearest({center, range_cm, count_max}, nearest);
+  prefetch_entities(std::views::transform(nearest, &NearbyEntity::id));
+  std::vector<const Entity*> entities(nearest.size());
+  std::ranges::transform(nearest, entities.begin(), [&](const NearbyEntity& entity) { return find_entity(entity.id); });
   return entities;
 }
 
-std::vector<const Entity*> EntityStore::collect_ring_candidates(WorldPosition center, std::int32_t range_cm,
-                                                                std::size_t count_max) const {
-  const auto get_distance = [&](const Entity* entity) { return compute_squared_distance(center, entity->position); };
-  auto distance_max = compute_squared_distance({}, {range_cm, 0});
-  std::vector<const Entity*> entities;
-  // Beyond one cell per entity, reading every entity is cheaper.
-  std::size_t cell_count = 0;
-  for (int radius = 0; cell_count < entities_.get_records().size(); ++radius) {
-    const std::size_t previous_count = entities.size();
-    Grid::visit_ring(grid_.get_cell_key(center), radius, [&](CellKey key) {
-      ++cell_count;
-      for (const EntityId id : get_cell_entity_ids(key)) {
-        entities.push_back(find_entity(id));
-      }
-    });
-    if (previous_count < count_max && entities.size() >= count_max) {
-      std::ranges::nth_element(entities, entities.begin() + (count_max - 1), {}, get_distance);
-      distance_max = std::min(distance_max, get_distance(entities[count_max - 1]));
-    }
-    if (compute_squared_distance({}, {grid_.get_ring_range_cm(radius), 0}) >= distance_max) {
-      return entities;
-    }
-  }
-  entities.clear();
-  append_pointers(entities_.get_records(), entities);
-  return entities;
+std::vector<NearbyEntity> EntityStore::find_nearest_at_tick_start(const NearestQuery& query) const {
+  std::vector<NearbyEntity> nearest;
+  tick_start_index_.find_nearest(*this, query, nearest);
+  return nearest;
 }
 
-std::vector<const Entity*> EntityStore::collect_candidates(WorldPosition center, std::int32_t range_cm,
-                                                           std::size_t count_max) const {
-  if (range_cm > grid_.get_view_range_cm()) {
-    return collect_ring_candidates(center, range_cm, count_max);
-  }
-  std::vector<const Entity*> entities;
-  if (!grid_.is_exact_within(range_cm)) {
-    Grid::visit_neighborhood(grid_.get_cell_key(center), [&](CellKey key) {
-      if (const Cell* cell = load_query_cell(key)) {
-        append_pointers(cell->get_entities(), entities);
-      }
-    });
-    return entities;
-  }
-  NearestEntityQuery query(grid_, center, range_cm, count_max);
-  grid_.visit_neighborhood(center, [&](CellKey key, SquaredDistance distance_min) {
-    if (const Cell* cell = query.is_in_range(distance_min) ? load_query_cell(key) : nullptr) {
-      query.add_source(NearestEntityQuery::make_source(*cell, distance_min));
-    }
-  });
-  query.select(0, entities);
-  return entities;
+void EntityStore::prepare_concurrent_reads() const {
+  cell_index_.flush_changes();
+  current_index_.apply_moves(*this);
+  tick_start_index_.prepare_concurrent_queries(*this);
+}
+
+void EntityStore::discard_moves() {
+  current_index_.finish_moves(*this);
+  tick_start_index_.finish_moves(*this);
+  moves_.clear();
 }
 
 void EntityStore::put_entity(const Entity& entity) {
@@ -146,20 +71,6 @@ void EntityStore::remove_entity(EntityId id) {
   }
 }
 
-void EntityStore::edit_query_cell(CellKey key, const auto& edit) {
-  const auto entry = query_cells_.find(key);
-  if (entry == query_cells_.end()) {
-    return;
-  }
-  auto& [cell, resize_count] = entry->second;
-  const std::size_t previous_size = cell.get_entities().size();
-  edit(cell);
-  resize_count += cell.get_entities().size() != previous_size ? 1 : 0;
-  if (cell.get_entities().empty() || resize_count > query_cell_resize_count_max) {
-    query_cells_.erase(entry);
-  }
-}
-
 void EntityStore::store_entity(Entity entity) {
   const CellKey key = grid_.get_cell_key(entity.position);
   EntityChange change{key, entity.id};
@@ -170,6 +81,9 @@ void EntityStore::store_entity(Entity entity) {
     hash_ -= hash_entity(*stored);
     const CellKey previous_key = stored->position == entity.position ? key : grid_.get_cell_key(stored->position);
     change.changed_bytes = find_changed_bytes(*stored, entity);
+    if (stored->position != entity.position || stored->kind != entity.kind) {
+      moves_.push_back({describe_entity(*stored), describe_entity(entity), true, true});
+    }
     *stored = entity;
     if (previous_key != key) {
       remove_from_cell(previous_key, entity.id);
@@ -180,9 +94,9 @@ void EntityStore::store_entity(Entity entity) {
     }
   } else {
     entities_.insert(entity);
+    moves_.push_back({.next = describe_entity(entity), .has_next = true});
     cell_index_.add_entity(key, entity.id);
   }
-  edit_query_cell(key, [&](Cell& cell) { cell.put_entity(grid_, entity); });
   changes_.push_back(change);
 }
 
@@ -196,6 +110,7 @@ void EntityStore::erase_record(EntityId id) {
   if (const Entity* entity = find_entity(id)) {
     record_undo(entity_undo_log_, id, entity);
     hash_ -= hash_entity(*entity);
+    moves_.push_back({.previous = describe_entity(*entity), .has_previous = true});
     remove_from_cell(get_cell_key(id), id);
     entities_.erase(id);
   }
@@ -228,7 +143,6 @@ void EntityStore::roll_back_transaction() {
 
 void EntityStore::remove_from_cell(CellKey key, EntityId id) {
   cell_index_.remove_entity(key, id);
-  edit_query_cell(key, [&](Cell& cell) { cell.remove_entity(id); });
   changes_.push_back({key, id});
 }
 
@@ -288,6 +202,7 @@ std::optional<EntityId> EntityStore::take_due_timer() {
 
 void EntityStore::begin_tick(Tick tick) {
   tick_ = tick;
+  discard_moves();
   changes_.clear();
   relocated_avatars_.clear();
 }
@@ -336,6 +251,7 @@ bool EntityStore::load(WireReader& reader) {
     store_entity(entity);
   }
   changes_ = {};
+  moves_ = std::vector<EntityMove>();
   for (const Timer& timer : *timers) {
     store_timer(timer);
   }

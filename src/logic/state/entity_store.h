@@ -1,12 +1,11 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/node_hash_map.h>
 
 #include "logic/state/cell_index.h"
+#include "logic/state/nearest_index.h"
 #include "logic/state/snapshot_table.h"
 #include "protocol/wire.h"
-#include "world/cell.h"
 
 namespace twinrender {
 
@@ -28,9 +27,12 @@ class EntityStore {
   [[nodiscard]] const Entity* find_entity(EntityId id) const { return entities_.find(id); }
   [[nodiscard]] std::vector<const Entity*> find_nearest(WorldPosition center, std::int32_t range_cm,
                                                         std::size_t count_max) const;
-  /// Returns the entities that find_nearest() examines, in unspecified order. They include its result.
-  [[nodiscard]] std::vector<const Entity*> collect_candidates(WorldPosition center, std::int32_t range_cm,
-                                                              std::size_t count_max) const;
+  [[nodiscard]] std::vector<NearbyEntity> find_nearest_at_tick_start(const NearestQuery& query) const;
+  /// As find_nearest(), without reading the entities of the result. Returns the number of entities that it has
+  /// examined.
+  std::size_t collect_nearest(const NearestQuery& query, std::vector<NearbyEntity>& result) const;
+  /// Makes all const functions thread-safe until the next change.
+  void prepare_concurrent_reads() const;
   /// Ignores an avatar that has no session.
   void put_entity(const Entity& entity);
   /// Also cancels the entity's timer.
@@ -39,6 +41,8 @@ class EntityStore {
 
   /// Discards the record of the previous tick's changes.
   void begin_tick(Tick tick);
+  /// Makes find_nearest_at_tick_start() read the current state.
+  void discard_moves();
   /// Unlike begin_tick(), it keeps the record of the changes.
   void set_tick(Tick tick) { tick_ = tick; }
   /// Removes and returns the earliest timer that is due, with ties broken by id.
@@ -56,6 +60,7 @@ class EntityStore {
   void prefetch_entities(const std::ranges::range auto& ids) const { entities_.prefetch_records(ids); }
   [[nodiscard]] const Grid& get_grid() const { return grid_; }
   [[nodiscard]] std::size_t get_entity_count() const { return entities_.get_records().size(); }
+  void visit_entities(const auto& visit) const { std::ranges::for_each(entities_.get_records(), visit); }
   /// Returns every id in ascending order.
   [[nodiscard]] std::vector<EntityId> list_entity_ids() const;
   /// Returns the hash of all entities and timers. It does not depend on the order of the changes that led to them.
@@ -68,6 +73,8 @@ class EntityStore {
   [[nodiscard]] CellKey get_cell_key(EntityId id) const { return grid_.get_cell_key(find_entity(id)->position); }
   /// Returns the current tick's changes, with repeats.
   [[nodiscard]] std::span<const EntityChange> get_changes() const { return changes_; }
+  /// Returns the moves since begin_tick() or discard_moves(), in their order.
+  [[nodiscard]] std::span<const EntityMove> get_moves() const { return moves_; }
   /// Returns the avatars that moved to another cell in the current tick, with repeats.
   [[nodiscard]] std::span<const SessionId> get_relocated_avatars() const { return relocated_avatars_; }
 
@@ -98,30 +105,21 @@ class EntityStore {
     }
   }
   void erase_record(EntityId id);
-  /// Applies edit to the query cell of key, if there is one. It drops a cell that is cheaper to load again.
-  void edit_query_cell(CellKey key, const auto& edit);
   void remove_from_cell(CellKey key, EntityId id);
-  /// Returns null if the cell is empty.
-  [[nodiscard]] const Cell* load_query_cell(CellKey key) const;
   void store_timer(Timer timer);
   void queue_timer(Timer timer);
   [[nodiscard]] bool is_timer_set(Timer timer) const;
   void collect_due_timers();
   void cancel_timer(EntityId id);
-  [[nodiscard]] std::vector<const Entity*> collect_ring_candidates(WorldPosition center, std::int32_t range_cm,
-                                                                   std::size_t count_max) const;
 
   Grid grid_;
   Tick tick_ = 0;
   std::uint64_t hash_ = 0;
   SnapshotTable<Entity> entities_;
   mutable CellIndex cell_index_;
-  struct QueryCell {
-    Cell cell;
-    std::size_t resize_count = 0;  ///< The insertions and removals since the last read.
-  };
-  /// Copies of the cells that find_nearest() has read, which every change updates. The other cells cost nothing.
-  mutable absl::node_hash_map<CellKey, QueryCell> query_cells_;
+  mutable NearestIndex current_index_;
+  mutable NearestIndex tick_start_index_;
+  std::vector<EntityMove> moves_;
   SnapshotTable<Timer> timers_;
   /// The ids whose timer has been set to each tick. Cancelling leaves them, so only timers_ tells which are valid.
   absl::btree_map<Tick, std::vector<EntityId>> timer_queue_;

@@ -129,6 +129,8 @@ bool LogicState::try_migrate_entities(EntityStore& entities, RulesVersion source
     entities.commit_transaction();
     rules_.migrate_state(world, source_version, target_version);
   });
+  // The rules of this tick must not see the state of their predecessors.
+  entities.discard_moves();
   if (!is_migrated) {
     // A trial runs at a tick that this state has not reached.
     rule_failures_.last_tick = get_tick();

@@ -16,6 +16,10 @@ class RulesWorld final : public World {
                                                         std::size_t count_max) const override {
     return entities_.find_nearest(center, range_cm, count_max);
   }
+  [[nodiscard]] std::vector<NearbyEntity> find_nearest_at_tick_start(WorldPosition center, std::int32_t range_cm,
+                                                                     std::size_t count_max) const override {
+    return entities_.find_nearest_at_tick_start({center, range_cm, count_max});
+  }
   void put_entity(const Entity& entity) override { entities_.put_entity(entity); }
   void remove_entity(EntityId id) override { entities_.remove_entity(id); }
   void set_timer(EntityId id, api::Tick tick) override { entities_.set_timer(id, tick); }
