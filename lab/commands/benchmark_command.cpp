@@ -1,6 +1,8 @@
 #include <fstream>
 
+#include "cli/config_option.h"
 #include "commands/lab_commands.h"
+#include "daemon/daemons.h"
 #include "protocol/errors.h"
 #include "runner/logic_benchmark/benchmark_report.h"
 #include "runner/logic_benchmark/logic_benchmark.h"
@@ -26,6 +28,41 @@ void add_merge_command(CLI::App& parent) {
   });
 }
 
+void add_rules_load_options(CLI::App& command, RulesLoad& load) {
+  command.add_option("--rule-cost-us", load.cost_us, "CPU time that the rules add to each input")
+      ->check(CLI::Range(0.0, 10'000.0));
+  const std::vector<std::string> names(nearest_query_names.begin(), nearest_query_names.end());
+  command
+      .add_option_function<std::string>(
+          "--find-nearest",
+          [&load, names](const std::string& name) {
+            load.query_kind = static_cast<NearestQueryKind>(std::ranges::find(names, name) - names.begin());
+          },
+          "The state in which each input also looks for its 8 nearest entities")
+      ->check(CLI::IsMember(names))
+      ->default_str(names.front());
+  command.add_option("--find-nearest-range-cm", load.query_range_cm, "The range of that query")
+      ->check(CLI::NonNegativeNumber);
+  command.add_option("--entities", load.entity_count, "Number of added entities, spread evenly over the city")
+      ->check(CLI::Range(0, 100'000'000));
+}
+
+/// `benchmark logic` starts its nodes with this command.
+void add_node_command(CLI::App& parent, CommandContext& context) {
+  const auto load = std::make_shared<RulesLoad>();
+  CLI::App* command = parent.add_subcommand("node", "Run a logic node whose rules have an added load");
+  command->option_defaults()->always_capture_default();
+  add_rules_load_options(*command, *load);
+  command->add_option("--extent-cm", load->extent_cm, "The added entities lie within this distance of the origin")
+      ->check(CLI::NonNegativeNumber);
+  const CLI::Option* id = command->add_option("--id", "The id of its [[logic]] table")->required()->type_name("N");
+  const CLI::Option* bootstrap = command->add_flag("--bootstrap")->description("Create a new cluster");
+  set_config_callback(*command, [&context, load, id, bootstrap](const ClusterConfig& config) {
+    run_logic_daemon(config, id->as<NodeId>(), bootstrap->as<bool>(), BenchmarkGame(context.game, *load),
+                     create_empty_hooks);
+  });
+}
+
 }  // namespace
 
 void add_benchmark_command(CLI::App& app, CommandContext& context) {
@@ -34,6 +71,7 @@ void add_benchmark_command(CLI::App& app, CommandContext& context) {
   CLI::App* parent = app.add_subcommand("benchmark", "Measure one tier alone")->require_subcommand(1);
   CLI::App* command = parent->add_subcommand("logic", "Drive logic processes with synthetic edges");
   add_merge_command(*parent);
+  add_node_command(*parent, context);
   command->option_defaults()->always_capture_default();
   command->add_option("--load", settings->load, "Multiple of 40,000 sessions at 300 sites, with a crowd of 5,000")
       ->check(CLI::Range(0.001, 50.0));
@@ -51,6 +89,7 @@ void add_benchmark_command(CLI::App& app, CommandContext& context) {
       ->excludes("--edges");
   command->add_option("--threads", settings->thread_count, "Number of driver threads; 0 to follow the load")
       ->check(CLI::Range(0, 256));
+  add_rules_load_options(*command, settings->rules_load);
   command->add_option("--data-directory", settings->parent_directory, "Where the nodes keep their temporary data");
   CLI::Option* hosts = command->add_option("--hosts", "hosts.csv of a run on several machines")->expected(1);
   CLI::Option* host = command->add_option("--host", "This machine's name in --hosts")->expected(1);

@@ -113,7 +113,7 @@ std::vector<std::string> DetachedCluster::start_nodes(const ClusterConfig& confi
   for (const NodeCommand& command : list_node_commands(config)) {
     if (!find_lock_holder(get_lock_path(command.name))) {
       std::vector<std::string> arguments = command.get_arguments(program, get_config_path());
-      if (is_new && command.subcommand == "logic") {
+      if (is_new && command.subcommand.front() == "logic") {
         arguments.emplace_back("--bootstrap");
       }
       start_detached_process(arguments, get_log_path(command.name), get_lock_path(command.name));

@@ -10,7 +10,7 @@
 namespace twinrender {
 
 NodeCommand get_node_command(const LogicConfig& node) {
-  return {fmt::format("logic-{}", node.id), "logic", fmt::format("--id={}", node.id)};
+  return {fmt::format("logic-{}", node.id), {"logic"}, fmt::format("--id={}", node.id)};
 }
 
 NodeCommand get_node_command(const EdgeConfig& node) {
@@ -18,7 +18,8 @@ NodeCommand get_node_command(const EdgeConfig& node) {
   const std::string& site_id = node.settings.site.id;
   const bool is_plain = std::ranges::all_of(
       site_id, [](char character) { return absl::ascii_isalnum(character) || character == '-' || character == '_'; });
-  return {is_plain ? "edge-" + site_id : fmt::format("edge-hash.{:016x}", std::hash<std::string>{}(site_id)), "edge",
+  return {is_plain ? "edge-" + site_id : fmt::format("edge-hash.{:016x}", std::hash<std::string>{}(site_id)),
+          {"edge"},
           "--site=" + site_id};
 }
 
@@ -43,7 +44,9 @@ std::unique_ptr<SupervisedNode> LocalCluster::create_node(const NodeCommand& com
 
 void LocalCluster::start_logic_node(std::size_t logic_index, bool should_bootstrap) {
   const LogicConfig& config = config_.logic_nodes.at(logic_index);
-  SupervisedNode& node = *(logic_nodes_[logic_index] = create_node(get_node_command(config), config));
+  NodeCommand command = get_node_command(config);
+  command.subcommand = logic_subcommand_;
+  SupervisedNode& node = *(logic_nodes_[logic_index] = create_node(command, config));
   node.data_directory = config.data_directory;
   node.process.start_process(should_bootstrap ? std::vector<std::string>{"--bootstrap"} : std::vector<std::string>{});
 }

@@ -10,12 +10,14 @@ namespace twinrender {
 
 struct NodeCommand {
   std::string name;  ///< Usable in a file name.
-  std::string subcommand;
+  std::vector<std::string> subcommand;
   std::string identity_argument;
 
   [[nodiscard]] std::vector<std::string> get_arguments(const std::filesystem::path& program,
                                                        const std::filesystem::path& config_path) const {
-    return {program, subcommand, identity_argument, "--config", config_path};
+    std::vector<std::string> arguments{program, identity_argument, "--config", config_path};
+    arguments.insert(arguments.begin() + 1, subcommand.begin(), subcommand.end());
+    return arguments;
   }
 };
 
@@ -48,6 +50,8 @@ class LocalCluster {
   LocalCluster(std::filesystem::path program, ClusterConfig config, std::filesystem::path config_path,
                std::filesystem::path log_directory);
 
+  /// Replaces the subcommand `logic` of the nodes that start later by these arguments.
+  void set_logic_subcommand(std::vector<std::string> arguments) { logic_subcommand_ = std::move(arguments); }
   /// Set should_bootstrap for a new cluster only. Restarts through SupervisedNode::process never bootstrap.
   void start_logic_node(std::size_t logic_index, bool should_bootstrap);
   void start_edge(std::size_t edge_index);
@@ -70,6 +74,7 @@ class LocalCluster {
   std::filesystem::path config_path_;
   std::filesystem::path log_directory_;
   std::string admin_secret_;
+  std::vector<std::string> logic_subcommand_{"logic"};
   NodeMap logic_nodes_;
   NodeMap edges_;
   std::vector<SupervisedNode*> nodes_;  ///< In starting order.

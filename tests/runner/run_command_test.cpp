@@ -9,13 +9,15 @@ using testing::IsEmpty;
 
 TEST_F(RunCommandTest, the_logic_benchmark_reports_its_load_and_leaves_nothing_behind) {
   fs::create_directory(get_path("data"));
-  ASSERT_EQ(wait_for_exit(start_program({"benchmark", "logic", "--load=0.01", "--duration=2", "--voters=3",
-                                         "--data-directory", get_path("data")})),
+  ASSERT_EQ(wait_for_exit(
+                start_program({"benchmark", "logic", "--load=0.01", "--duration=2", "--voters=3", "--rule-cost-us=10",
+                               "--entities=12000", "--find-nearest=current", "--data-directory", get_path("data")})),
             0)
       << read_log();
   const nlohmann::json report = nlohmann::json::parse(std::ifstream(get_path("command.log")));
   EXPECT_EQ(report["edge_kind"], "synthetic");
   EXPECT_EQ(report["sessions"], 400);
+  EXPECT_GE(report["entities"], 12'400);
   EXPECT_EQ(report["nodes"].size(), 3);
   EXPECT_GT(report["offered_inputs_per_s"], 0);
   EXPECT_THAT(list_processes(), IsEmpty());

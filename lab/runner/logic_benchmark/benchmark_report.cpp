@@ -66,6 +66,7 @@ ReportJson format_node_result(const LogicStatus& before, const LogicStatus& afte
           {"cpu_cores", round_decimal((after.cpu_seconds - before.cpu_seconds) / duration_s, 3)},
           {"edges", after.statistics.subscribed_edge_count},
           {"sessions", after.statistics.session_count},
+          {"entities", after.statistics.entity_count},
           {"applied_inputs_per_s", compute_rate(&LogicStatistics::applied_input_count)},
           {"feed_bytes_per_s", compute_rate(&LogicStatistics::feed_byte_count)},
           {"peer_bytes_per_s", compute_rate(&LogicStatistics::peer_byte_count)},
@@ -113,7 +114,8 @@ ReportJson create_benchmark_report(std::span<const ReportJson> host_results) {
   ReportJson report = host_results.front().at("run");
   report.update(
       {{"offered_handovers_per_s", std::round(sums["handovers_per_s"])}, {"offered_inputs_per_s", offered_rate}});
-  for (const char* key : {"sessions", "applied_inputs_per_s", "entry_size_limit", "commit_latency_ms", "elections"}) {
+  for (const char* key :
+       {"sessions", "entities", "applied_inputs_per_s", "entry_size_limit", "commit_latency_ms", "elections"}) {
     report[key] = leader.at(key);
     std::ranges::for_each(nodes, [&](ReportJson& node) { node.erase(key); });
   }

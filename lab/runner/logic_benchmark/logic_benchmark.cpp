@@ -25,7 +25,7 @@ constexpr CitySize required_city{.player_count = 40'000, .site_count = 300, .cro
 constexpr std::size_t edges_per_thread = 100;
 constexpr std::size_t players_per_thread = 100'000;
 constexpr Duration poll_interval = 100ms;
-constexpr Duration startup_timeout = 120s;
+constexpr double startup_timeout_s = 120;
 constexpr Duration status_timeout = 10s;
 constexpr double warmup_s = 3;
 /// Separate hosts follow the wall clock: they allow this long for the joins, and for the others to end.
@@ -87,6 +87,21 @@ ClusterConfig create_cluster_files(const LogicBenchmarkSettings& settings, const
   return config;
 }
 
+std::vector<std::string> list_node_arguments(const RulesLoad& load, std::int32_t extent_cm) {
+  return {"benchmark",
+          "node",
+          fmt::format("--rule-cost-us={}", load.cost_us),
+          fmt::format("--find-nearest={}", nearest_query_names.at(static_cast<std::size_t>(load.query_kind))),
+          fmt::format("--find-nearest-range-cm={}", load.query_range_cm),
+          fmt::format("--entities={}", load.entity_count),
+          fmt::format("--extent-cm={}", extent_cm)};
+}
+
+/// Returns the time that the creation of the entities takes, with a margin of a half.
+double get_populate_s(const RulesLoad& load) {
+  return 1.5 * static_cast<double>(load.entity_count) / (BenchmarkGame::created_entities_per_tick * ticks_per_second);
+}
+
 class LogicBenchmark {
  public:
   LogicBenchmark(const LogicBenchmarkSettings& settings, const Game& game, const fs::path& directory)
@@ -96,7 +111,9 @@ class LogicBenchmark {
         city_(game, size_, false),
         placement_(place_nodes(settings)),
         config_(create_cluster_files(settings, placement_, directory)),
-        cluster_(settings.program, config_, directory / "cluster.toml", directory) {}
+        cluster_(settings.program, config_, directory / "cluster.toml", directory) {
+    cluster_.set_logic_subcommand(list_node_arguments(settings.rules_load, city_.get_extent_cm()));
+  }
 
   ReportJson measure_cluster() {
     for (const std::size_t index : select_share(placement_.logic_hosts, settings_.host_index)) {
@@ -133,6 +150,10 @@ class LogicBenchmark {
       }
       return edge_count == city_.get_edge_count();
     });
+    phase_ = BenchmarkPhase::populate;
+    wait_until("all entities exist", [&] {
+      return take_sample().nodes.front().statistics.entity_count >= settings_.rules_load.entity_count;
+    });
     phase_ = BenchmarkPhase::join;
     wait_until("all players have joined",
                [&] { return take_sample().nodes.front().statistics.session_count == size_.player_count; });
@@ -145,6 +166,7 @@ class LogicBenchmark {
       throw InputError(fmt::format("--start-unix-s {} passed before this host was ready", settings_.start_unix_s));
     }
     run_phase(BenchmarkPhase::subscribe, delay_s);
+    run_phase(BenchmarkPhase::populate, get_populate_s(settings_.rules_load));
     run_phase(BenchmarkPhase::join, join_s);
   }
 
@@ -171,10 +193,10 @@ class LogicBenchmark {
   }
 
   void wait_until(std::string_view description, const std::function<bool()>& condition) {
-    for (const TimePoint deadline = Clock::now() + startup_timeout; !condition(); sleep_one_interval()) {
-      if (Clock::now() > deadline) {
-        throw std::runtime_error(
-            fmt::format("timeout after {} s of waiting until {}", startup_timeout / 1s, description));
+    const double timeout_s = startup_timeout_s + 2 * get_populate_s(settings_.rules_load);
+    for (const TimePoint start_time = Clock::now(); !condition(); sleep_one_interval()) {
+      if (to_seconds(Clock::now() - start_time) > timeout_s) {
+        throw std::runtime_error(fmt::format("timeout after {:.0f} s of waiting until {}", timeout_s, description));
       }
     }
   }
@@ -251,6 +273,8 @@ class LogicBenchmark {
               {"hosts", std::max<std::size_t>(settings_.hosts.size(), 1)},
               {"cluster_name", config_.name},
               {"crowd_sessions", size_.crowd_player_count},
+              {"rule_cost_us", settings_.rules_load.cost_us},
+              {"find_nearest", nearest_query_names.at(static_cast<std::size_t>(settings_.rules_load.query_kind))},
               {"edges", city_.get_edge_count()}}},
             {"host_index", settings_.host_index},
             {"nodes", nodes},

@@ -4,7 +4,7 @@
 
 #include "history/report_format.h"
 #include "runner/host_list.h"
-#include "twinrender/game.h"
+#include "runner/logic_benchmark/benchmark_game.h"
 
 namespace twinrender {
 
@@ -22,6 +22,8 @@ struct LogicBenchmarkSettings {
   std::size_t players_per_server = 0;
   /// 0 for enough threads for the edges and the load.
   std::size_t thread_count = 0;
+  /// The benchmark sets extent_cm to that of the city.
+  RulesLoad rules_load;
   std::filesystem::path program;
   /// The nodes' data and logs go to a temporary directory in it.
   std::filesystem::path parent_directory;

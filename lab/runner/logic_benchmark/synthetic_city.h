@@ -55,6 +55,8 @@ class SyntheticCity {
   void handle_update(std::uint64_t edge_index, const FeedUpdate& update);
 
   [[nodiscard]] std::size_t get_edge_count() const { return edges_.size(); }
+  /// The players stay within this distance of the origin along each axis.
+  [[nodiscard]] std::int32_t get_extent_cm() const { return extent_cm_; }
   [[nodiscard]] BootId get_central_edge() const { return get_edge({.site_index = find_site({})}); }
 
  private:

@@ -84,7 +84,7 @@ DriverStatistics SyntheticEdges::drive_edges(const std::stop_token& stop_token) 
 
 void SyntheticEdges::send_first_batch(Edge& edge, Tick tick, BenchmarkPhase phase) {
   Bytes commands;
-  if (phase == BenchmarkPhase::join) {
+  if (phase == BenchmarkPhase::join || (phase == BenchmarkPhase::populate && edge.index == city_.get_central_edge())) {
     city_.append_joins(edge.index, tick, commands);
   } else if (phase > BenchmarkPhase::join) {
     const CommandCounts counts = city_.append_commands(edge.index, tick, commands, edge.deferred_share);

@@ -11,7 +11,8 @@
 
 namespace twinrender {
 
-enum class BenchmarkPhase : std::uint8_t { subscribe, join, warm_up, measure, finish };
+/// In populate, only the players of the central edge join, which starts the creation of RulesLoad::entity_count.
+enum class BenchmarkPhase : std::uint8_t { subscribe, populate, join, warm_up, measure, finish };
 
 /// The resolution of the histograms below.
 inline constexpr Duration benchmark_time_unit = 50us;
