@@ -62,6 +62,22 @@ INSTANTIATE_TEST_SUITE_P(Recover, LosslessRecovery,
                          testing::Values(std::pair(6, 4), std::pair(6, 3), std::pair(5, 2), std::pair(4, 2),
                                          std::pair(3, 2), std::pair(1, 1)));
 
+TEST(Recover, holder_starts_with_a_corrupt_incarnation_file) {
+  TestCluster cluster({.voter_count = 4});
+  const std::vector<NodeId> ids = lose_power(cluster, 4);
+  const NodeId holder_id = recover_nodes(cluster, {ids}).value().holder_id;
+  start_nodes(cluster, ids);
+  ASSERT_TRUE(cluster.wait_for_progress(ids, 3s));
+  cluster.stop_node(holder_id);
+  SimulatedDisk::Files files = cluster.get_node(holder_id).disk.get_files();
+  files.at(incarnation_file_name).back() ^= 1U;
+  cluster.get_node(holder_id).disk.restore_files(files);
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    start_nodes(cluster, ids);
+    ASSERT_TRUE(cluster.wait_for_progress(ids, 3s)) << cluster.describe_nodes();
+  }
+}
+
 TEST(Recover, four_of_six_voters_lose_nothing_although_one_has_an_old_disk) {
   for (const std::uint64_t seed : get_seed_range(30)) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
