@@ -15,9 +15,10 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-from rules_rollout import FIGURE_NAMES, NODE_IDS, TIMEOUT_S, Rollout, wait_until
+from rules_rollout import FIGURE_NAMES, NODE_IDS, TIMEOUT_S, Rollout, parse_options, wait_until
 
 WARMUP_S = 6  # The scenario measures nothing in its first 5 s.
+LOOK_DURATION_S = 5
 
 
 class Upgrade(Rollout):
@@ -44,12 +45,18 @@ class Upgrade(Rollout):
             self.run_program("cluster", "down", self.config_path.parent, "--node", f"edge-{site_id}")
             self.start_edge(self.program, site_id)
 
-    def restart_nodes(self, program: Path) -> None:
-        start_time = time.monotonic()
+    def restart_edges(self, program: Path) -> None:
         for site_id, edge in list(self.edges.items()):
             edge.terminate()
             edge.wait(TIMEOUT_S)
             self.start_edge(program, site_id)
+
+    def activate_version(self, command: str, version: int) -> None:
+        print(self.run_program(command, "activate", version, "--config", self.config_path), end="", flush=True)
+
+    def restart_nodes(self, program: Path) -> None:
+        start_time = time.monotonic()
+        self.restart_edges(program)
         for status in sorted(self.get_statuses(), key=lambda status: bool(status["role"] == "leader")):
             node_id = status["id"]
             self.nodes[node_id].terminate()
@@ -62,12 +69,9 @@ class Upgrade(Rollout):
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program_directory", type=Path, help="Holds twinrender and next_release")
-    parser.add_argument("--output", type=Path, required=True, help="A new directory")
-    parser.add_argument("--players", type=int, default=2000)
-    parser.add_argument("--duration", type=int, default=300, help="Seconds")
-    options = parser.parse_args()
-    if options.output.exists():
-        parser.error(f"{options.output} exists")
+    parser.add_argument("--content", action="store_true",
+                        help="Update only the edges, activate their second look, and roll it back")
+    options = parse_options(parser, 300)
     program, next_program = (options.program_directory.resolve() / name for name in ("twinrender", "next_release"))
     with ExitStack() as cleanup:
         upgrade = Upgrade(program, options.output, cleanup)
@@ -76,10 +80,15 @@ def main() -> int:
         load = upgrade.start_process("loadgen", "loadgen", "--scenario", upgrade.scenario_path, "--history",
                                      "--output", options.output / "load", "--name", "upgrade")
         time.sleep(WARMUP_S)
-        for release in (next_program, program, next_program):
-            upgrade.restart_nodes(release)
-        version = upgrade.get_statuses()[0]["replica"]["format_version_max"]
-        print(upgrade.run_program("format", "activate", version, "--config", upgrade.config_path), end="")
+        if options.content:
+            upgrade.restart_edges(next_program)
+            for version in (2, 1):
+                upgrade.activate_version("content", version)
+                time.sleep(LOOK_DURATION_S)
+        else:
+            for release in (next_program, program, next_program):
+                upgrade.restart_nodes(release)
+            upgrade.activate_version("format", upgrade.get_statuses()[0]["replica"]["format_version_max"])
         is_during_load = load.poll() is None
         load.wait(options.duration + TIMEOUT_S)
         replicas = wait_until(upgrade.find_common_checkpoint)

@@ -97,15 +97,20 @@ class Rollout:
         return json.loads(text)
 
 
-def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("program", type=Path, help="The test program, such as build/release/bin/modified_node")
+def parse_options(parser: argparse.ArgumentParser, duration_s: int) -> argparse.Namespace:
     parser.add_argument("--output", type=Path, required=True, help="A new directory")
     parser.add_argument("--players", type=int, default=2000)
-    parser.add_argument("--duration", type=int, default=60, help="Seconds")
+    parser.add_argument("--duration", type=int, default=duration_s, help="Seconds")
     options = parser.parse_args()
     if options.output.exists():
         parser.error(f"{options.output} exists")
+    return options
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("program", type=Path, help="The test program, such as build/release/bin/modified_node")
+    options = parse_options(parser, 60)
     with ExitStack() as cleanup:
         rollout = Rollout(options.program.resolve(), options.output, cleanup)
         rollout.start_cluster(options.players, options.duration)

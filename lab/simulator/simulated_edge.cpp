@@ -24,14 +24,19 @@ SimulatedEdge::SimulatedEdge(SimulationContext& context, NodeClock clock, Endpoi
                              Duration backhaul_delay)
     : SimulatedServer(context, "edge:" + settings.site.id, clock, endpoint),
       settings_(std::move(settings)),
-      game_(context.game, [this](GameCall call) { handle_game_call(call); }),
       frame_cost_(frame_cost),
       datagram_handler_(std::move(datagram_handler)),
       logic_nodes_(logic_nodes),
       random_(context.random()) {
+  install_game(context.game);
   while (feed_links_.size() < settings_.feed_node_count + spare_feed_node_count) {
     feed_links_.emplace_back(context, *this, feed_links_.size(), backhaul_delay);
   }
+}
+
+void SimulatedEdge::install_game(const Game& game) {
+  check_invariant(!node_, "{} must stop before it gets another build", get_name());
+  game_ = std::make_unique<ThrowingGame>(game, [this](GameCall call) { handle_game_call(call); });
 }
 
 void SimulatedEdge::throttle_feed(double kbit_per_s) {
@@ -71,7 +76,7 @@ void SimulatedEdge::handle_start() {
   const TimePoint now = read_clock();
   const std::vector<DatagramSender*> senders(settings_.worker_count, this);
   MessageSender& feed_sender = *this;
-  node_ = std::make_unique<EdgeNode>(now, settings_, game_, senders, feed_sender, random_);
+  node_ = std::make_unique<EdgeNode>(now, settings_, *game_, senders, feed_sender, random_);
   node_->set_host(*this);
   for (std::size_t index = 0; index < feed_links_.size(); ++index) {
     SimulatedLogicNode* target =
@@ -138,7 +143,7 @@ void SimulatedEdge::run_worker(std::size_t worker_index, TimePoint now) {
       std::max<std::int64_t>(1, batch_duration_max / (render_time + get_wall_time(typical_datagram_cost)));
   send_count_ = 0;
   // A pooled renderer's frame takes the worker's time when it is complete.
-  const bool is_inline = game_.get_profile().has_inline_renderers;
+  const bool is_inline = game_->get_profile().has_inline_renderers;
   encoding_time_ = is_inline ? Duration{} : render_time;
   send_delay_ = is_inline && render_time > batch_duration_max ? render_time : Duration{};
   const std::size_t frame_count = node_->poll_worker(worker_index, now, batch_size);

@@ -28,6 +28,8 @@ class SimulatedEdge final : public SimulatedServer, private DatagramSender, priv
   }
   /// Takes effect at the next start.
   void set_cluster_id(std::uint64_t id) { settings_.cluster_id = id; }
+  /// Replaces the build. Requires !is_running().
+  void install_game(const Game& game);
   /// The spare links come last.
   [[nodiscard]] std::deque<FeedLink>& get_feed_links() { return feed_links_; }
   /// Call it every few milliseconds.
@@ -96,7 +98,7 @@ class SimulatedEdge final : public SimulatedServer, private DatagramSender, priv
 
   EdgeSettings settings_;
   std::optional<GameCall> throwing_call_;
-  ThrowingGame game_;
+  std::unique_ptr<ThrowingGame> game_;
   Duration frame_cost_;
   Duration advance_cost_{};
   double cpu_share_ = 1;

@@ -215,8 +215,18 @@ void add_content_command(CLI::App& app) {
   set_config_callback(*activate, [option, timeout = add_timeout_option(*activate, 10)](const ClusterConfig& config) {
     const auto version = option->as<ContentVersion>();
     install_interrupt_notice();
+    // The log knows the build of a restarted edge once its predecessor's lease has ended.
+    const TimePoint refusal_time = std::chrono::steady_clock::now() + get_tick_duration(site_lease_entry_count);
     const bool is_changed = ClusterAdmin(config).repeat_on_leader(
-        [&](const AdminClient& client) { client.activate_content(version); },
+        [&](const AdminClient& client) {
+          try {
+            client.activate_content(version);
+          } catch (const AdminError&) {
+            if (std::chrono::steady_clock::now() >= refusal_time) {
+              throw;
+            }
+          }
+        },
         [&](const LogicStatus& leader) { return leader.replica.content_version == version; }, get_timeout(timeout));
     fmt::print("content_version={} {}\n", version, is_changed ? "is active" : "was active, so nothing changed");
   });

@@ -1,14 +1,16 @@
-// The commands that run a node, for the sources that edit_source.py has changed.
+// The commands that run a node, for the sources that edit_source.py has changed. Its game has a second look.
 #include <iostream>
 
 #include "cli/commands.h"
 #include "creatures/creatures_game.h"
 #include "emulation/network_emulation.h"
+#include "support/content_game.h"
 
 int main(int argc, char** argv) {
   try {
-    const auto game = twinrender::create_creatures_game();
-    twinrender::CommandContext context{*game};
+    const auto creatures = twinrender::create_creatures_game();
+    const twinrender::ContentGame game(*creatures, {1, 2});
+    twinrender::CommandContext context{game};
     CLI::App app;
     twinrender::add_node_commands(app, context, twinrender::add_network_emulation);
     app.parse(argc, argv);

@@ -1,8 +1,5 @@
 """Nodes change one at a time between this release and the next, while clients of this release play."""
 
-import json
-import os
-import signal
 import unittest
 from collections.abc import Iterable
 from typing import Any
@@ -10,31 +7,16 @@ from unittest import mock
 
 import process_fixture
 from cluster_fixture import PROGRAM, TIMEOUT_S, wait_until
-from process_fixture import NodeName, ProcessFixture
+from release_fixture import LOGIC_IDS, NEXT_PROGRAM, ReleaseFixture
 
-NEXT_PROGRAM = os.environ["TWINRENDER_NEXT_PROGRAM"]
-LOGIC_IDS = (1, 2, 3, 4)
 ADDED_COMMAND_VALUE = 42  # See edit_source.py.
 
 
-class RollingUpgradeTest(ProcessFixture):
+class RollingUpgradeTest(ReleaseFixture):
     def write_config(self, logic_ids: Iterable[int]) -> None:
         super().write_config(logic_ids)
         # A downgraded node then starts from a snapshot of the next release.
         self.config_path.write_text(self.config_path.read_text().replace("1_000_000", "60"))
-
-    def restart_nodes(self, program: str, *names: NodeName) -> None:
-        for name in names:
-            if isinstance(name, str):
-                self.run_command("drain", name, "--timeout", TIMEOUT_S)
-            self.restart_node(program, name)
-            self.wait_until_ready(*LOGIC_IDS, *self.site_ids)
-
-    def restart_node(self, program: str, name: NodeName) -> None:
-        self.processes[name].terminate()
-        self.processes[name].wait(TIMEOUT_S)
-        with mock.patch.object(process_fixture, "NODE_PROGRAM", program):
-            self.start_node(name)
 
     def get_replicas(self) -> list[Any]:
         return [self.get_node_status(node_id)["replica"] for node_id in LOGIC_IDS]
@@ -59,9 +41,7 @@ class RollingUpgradeTest(ProcessFixture):
     def test_play_continues_through_an_upgrade_a_downgrade_and_the_activation(self) -> None:
         self.start_cluster(LOGIC_IDS)
         version = self.get_leader_status()["replica"]["format_version"]
-        players = self.start_process("load", "loadgen", "--config", self.config_path, "--scenario", self.scenario_path,
-                                     "--output", self.directory / "load", "--name", "load", "--threads", 1, "--history")
-        self.wait_for_players("a")
+        players = self.start_recorded_players()
 
         self.restart_nodes(NEXT_PROGRAM, *self.site_ids)
         self.expect_one_world(version, 0)
@@ -81,23 +61,7 @@ class RollingUpgradeTest(ProcessFixture):
         self.wait_for_service("load")
 
         self.assertEqual(self.get_leader_status()["statistics"]["session_count"], 2)
-        players.send_signal(signal.SIGINT)
-        players.wait(TIMEOUT_S)
-        report = self.check_history()
-        # A busy machine can turn a handover into a recovery. benchmarks/rolling_upgrade.py measures the freezes.
-        self.assertGreaterEqual(report["handover_count"] + report["recovery_count"], 3)
-        # The interrupt leaves the last inputs pending. Inputs apply in order, and did so after the activation.
-        for violation in report["violations"].get("inputs", {}).get("examples", []):
-            self.assertIn("was never acknowledged", violation)
-        for name in ("ungated_switch_count", "rolled_back_session_count", "resumed_session_count"):
-            self.assertEqual(report[name], 0, name)
-
-    def check_history(self) -> Any:
-        history_directory = self.directory / "load/history"
-        (history_directory / "faults.csv").write_text("action,target,start_us,end_us\n")
-        (history_directory / "site_load.csv").write_text("site_id,time_us,peak_instance_count,utilization\n")
-        return json.loads(self.run_program("check", history_directory.parent, "--scenario", self.scenario_path,
-                                           "--json", expected_statuses=(0, 1)))
+        self.expect_clean_history(players)
 
     def test_activation_awaits_every_member_and_ends_downgrades(self) -> None:
         self.start_cluster(LOGIC_IDS)
