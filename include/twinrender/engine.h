@@ -26,6 +26,13 @@ typedef struct twinrender_entity {
   uint8_t data[32];
 } twinrender_entity;
 
+/// See SceneRecord in entity.h.
+typedef struct twinrender_record {
+  uint64_t key;
+  uint64_t size;
+  uint8_t data[4096];
+} twinrender_record;
+
 typedef enum twinrender_request_type {
   TWINRENDER_REQUEST_RENDER = 1,   ///< Advance temporal state by one tick, and write the frame.
   TWINRENDER_REQUEST_ADVANCE = 2,  ///< The same without a frame. It must cost much less.
@@ -47,6 +54,10 @@ typedef struct twinrender_request {
   /// Null unless the similarity gate compares the frame. It has one zero byte per pixel. Set those of cosmetic effects.
   uint8_t* cosmetic_mask;
   uint32_t content_version;
+  uint64_t account_id;
+  const twinrender_record* records;  ///< The account's, in ascending key order.
+  size_t record_count;
+  uint64_t records_hash;  ///< Changes with the records.
 } twinrender_request;
 
 /// The flags of twinrender_engine_report_ready().

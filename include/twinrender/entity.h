@@ -36,4 +36,15 @@ struct Entity {
   bool operator==(const Entity&) const = default;
 };
 
+/// Each account has its own keys, and so has the owner 0.
+using RecordKey = std::uint64_t;
+inline constexpr std::size_t record_size_max = 4096;
+inline constexpr std::size_t account_record_count_max = 64;
+
+/// A record is state without a position, which lasts until the rules remove it. See docs/backend.md.
+struct SceneRecord {
+  RecordKey key = 0;
+  ByteView data;
+};
+
 }  // namespace twinrender

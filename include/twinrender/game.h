@@ -4,7 +4,9 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 #include <string>
+#include <string_view>
 
 #include "twinrender/entity.h"
 #include "twinrender/renderer.h"
@@ -21,6 +23,10 @@ struct NearbyEntity {
 
   bool operator==(const NearbyEntity&) const = default;
 };
+
+inline constexpr std::size_t event_size_max = 4096;
+/// It has room for a whole record.
+inline constexpr std::size_t backend_command_size_max = 8192;
 
 /// All logical state of the game. The service snapshots, hashes and replicates it.
 /// A returned pointer is valid until the next change. Two pointers to one entity may differ, so compare ids.
@@ -52,6 +58,25 @@ class World {
   /// Replaces the entity's timer. GameLogic::handle_timer runs once, in the first later log entry at or after tick.
   /// A restore that makes the tick jump postpones the timers of the world that it replaces by that jump.
   virtual void set_timer(EntityId id, api::Tick tick) = 0;
+
+  // See docs/backend.md for the rest. The defaults serve only a World of a game's own tests.
+
+  /// Returns the account of the session's token, also during GameLogic::open_session(), or 0.
+  [[nodiscard]] virtual api::AccountId get_account(api::SessionId /*session_id*/) const { return 0; }
+  /// Returns the account's sessions in ascending order, including one that is opening.
+  [[nodiscard]] virtual std::vector<api::SessionId> list_sessions(api::AccountId /*account_id*/) const { return {}; }
+  /// No input of a later tick is applied, and GameLogic::close_session() follows within a few ticks.
+  virtual void close_session(api::SessionId /*session_id*/) {}
+  /// An account's records are in the scenes of its sessions. Those of the owner 0 never leave the logic tier.
+  [[nodiscard]] virtual std::optional<ByteView> find_record(api::AccountId /*owner_id*/, RecordKey /*key*/) const {
+    return std::nullopt;
+  }
+  /// Creates or replaces a record. Throws std::length_error beyond record_size_max or account_record_count_max.
+  virtual void put_record(api::AccountId /*owner_id*/, RecordKey /*key*/, ByteView /*data*/) {}
+  virtual void remove_record(api::AccountId /*owner_id*/, RecordKey /*key*/) {}
+  /// Appends an event for the backend. Returns false, without an effect, if the outbox is full. Throws
+  /// std::length_error beyond event_size_max.
+  [[nodiscard]] virtual bool emit_event(ByteView /*payload*/) { return false; }
 };
 
 /// The game rules. Every logic node runs them, so they are deterministic and keep no state outside World. Payloads
@@ -89,6 +114,10 @@ class GameLogic {
   /// Converts the state of get_previous_rules(), at the start of the tick in which these rules activate and when an
   /// older backup is restored. entity_ids holds every entity, in ascending order.
   virtual void migrate_state(World& /*world*/, std::span<const EntityId> /*entity_ids*/) const {}
+
+  /// Applies a command from the game's backend, once and in its producer's order. If it throws, the command counts as
+  /// applied.
+  virtual void apply_backend_command(World& /*world*/, std::string_view /*producer*/, ByteView /*payload*/) const {}
 };
 
 /// Compresses frames, each independently of the others. One object serves all sessions of one thread.

@@ -30,6 +30,11 @@ struct Scene {
   std::span<const Entity* const> entities;
   /// The look to render, within the range of the GameProfile. It may change between any two scenes.
   std::uint32_t content_version = 1;
+  api::AccountId account_id = 0;
+  /// The account's records, in ascending key order.
+  std::span<const SceneRecord> records{};
+  /// Changes with records, so that a renderer need not parse them for each frame. It is 0 without any.
+  std::uint64_t records_hash = 0;
 };
 
 /// One session's renderer. It may keep temporal state, such as exposure, that converges when two renderers get the
@@ -41,9 +46,10 @@ class Renderer {
   /// False while assets load. No other function is called until it is true.
   [[nodiscard]] virtual bool is_ready() const { return true; }
   /// Advances temporal state by one tick without rasterizing. A twin warms up through it: first with the client's
-  /// recent poses, no entities and the present avatar, whose position_tick is lowered to the scene's state_tick, then
-  /// with GameProfile::warmup_tick_count live scenes. It also gets up to 5 skipped ticks before each frame, so it must
-  /// cost much less than render(). A skipped tick whose state the edge no longer has is like a recent pose.
+  /// recent poses, no entities, account or records, and the present avatar, whose position_tick is lowered to the
+  /// scene's state_tick, then with GameProfile::warmup_tick_count live scenes. It also gets up to 5 skipped ticks
+  /// before each frame, so it must cost much less than render(). A skipped tick whose state the edge no longer has is
+  /// like a recent pose.
   virtual void advance(const Scene& scene) = 0;
   /// A hint that render() may follow soon, after at most one frame of another session. It can load memory
   /// into the cache, and must not change any result.
@@ -61,7 +67,7 @@ inline constexpr std::size_t frames_in_flight_max = 3;
 
 /// Its buffers stay valid until the frame is completed, or until the renderer's destructor returns.
 struct RenderRequest {
-  /// Its entities are valid only during AsyncRenderer::submit_frame().
+  /// Its entities and records are valid only during AsyncRenderer::submit_frame().
   Scene scene;
   /// Below frames_in_flight_max, and distinct among the frames in flight or in the encoder.
   std::size_t buffer_index = 0;

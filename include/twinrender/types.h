@@ -24,10 +24,14 @@ using InputSequence = std::uint64_t;
 /// Identifies one render instance of a session, starting at 1. Every attach request takes a higher value.
 using StreamEpoch = std::uint32_t;
 
+/// Identifies a player across sessions. The game's backend chooses it, and a token names it. 0 means none.
+using AccountId = std::uint64_t;
+
 }  // namespace api
 
 // The service itself gives these names to types that do not convert into each other.
 #ifndef TWINRENDER_DISTINCT_INTEGERS
+using api::AccountId;
 using api::InputSequence;
 using api::SessionId;
 using api::StreamEpoch;

@@ -95,7 +95,8 @@ void PlayerWorker::create_players(TimePoint now) {
     }
     const SessionId session_id = settings_.first_session_id + player_index;
     PlayerOptions options{
-        .credentials = issue_credentials(settings_.token_key, session_id, settings_.token_expiry_unix_s),
+        .credentials =
+            issue_credentials(settings_.token_key, session_id, settings_.token_expiry_unix_s, session_id.get_value()),
         .start_time = settings_.start_time,
         .should_resume_after_rollback = true,
         .configure_client = [slot_index](ClientSettings& client) { client.routing_tag = slot_index; }};

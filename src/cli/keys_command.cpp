@@ -167,6 +167,10 @@ void add_token_command(CLI::App& app) {
                                    ->type_name("N")
                                    ->transform(make_decimal_transform())
                                    ->check(CLI::Range(api::SessionId{1}, session_id_max).description(""));
+  const CLI::Option* account = issue->add_option("--account", "The account id; default: none")
+                                   ->type_name("N")
+                                   ->transform(make_decimal_transform())
+                                   ->check(CLI::Range(api::AccountId{1}, ~api::AccountId{0}).description(""));
   const CLI::Option* lifetime = issue->add_option("--lifetime", "The time until the token expires")
                                     ->type_name("SECONDS")
                                     ->transform(make_decimal_transform())
@@ -176,8 +180,9 @@ void add_token_command(CLI::App& app) {
     const SessionId session_id =
         session->empty() ? SystemRandom().draw<api::SessionId>() % session_id_max + 1 : session->as<api::SessionId>();
     const SessionCredentials credentials = issue_credentials(load_token_keys(config.keys_directory).front(), session_id,
-                                                             std::time(nullptr) + lifetime->as<int>());
-    fmt::print("{:02x}\n", fmt::join(encode_message(credentials), ""));
+                                                             std::time(nullptr) + lifetime->as<int>(),
+                                                             account->empty() ? 0 : account->as<api::AccountId>());
+    fmt::print("{}\n", format_credentials(credentials));
   });
 }
 

@@ -173,7 +173,9 @@ void Client::set_latency_budget(Duration latency_budget) {
 }
 
 bool Client::set_credentials(const SessionCredentials& credentials) {
-  if (credentials.token.session_id != implementation_->context.settings.credentials.token.session_id) {
+  const SessionCredentials& current = implementation_->context.settings.credentials;
+  if (credentials.token.session_id != current.token.session_id ||
+      credentials.get_account_id() != current.get_account_id()) {
     return false;
   }
   implementation_->attempts.set_credentials(credentials);

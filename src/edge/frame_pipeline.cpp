@@ -127,6 +127,7 @@ bool FramePipeline::try_submit_frame(TimePoint now, Tick tick, Duration wait_tim
   const std::uint64_t state_hash =
       state->version->collect_visible_entities(*session, visibility_cache_, context_.entities);
   scene.entities = context_.entities;
+  session->add_account(scene);
   if (count_missing_warmup_ticks() > 0) {
     renderer_->advance(scene);
     ++warmup_tick_count_;
@@ -194,8 +195,14 @@ void FramePipeline::advance_skipped_ticks(const Scene& scene, Tick previous_stat
     if (const SessionView* session = state ? record_.find_attached_session(*state->version) : nullptr) {
       previous_state_tick = state->state_tick;
       state->version->collect_visible_entities(*session, visibility_cache_, context_.entities);
-      renderer_->advance({tick, state->state_tick, scene.pose, &session->avatar, context_.entities,
-                          state->version->get_content_version()});
+      Scene skipped_scene{tick,
+                          state->state_tick,
+                          scene.pose,
+                          &session->avatar,
+                          context_.entities,
+                          state->version->get_content_version()};
+      session->add_account(skipped_scene);
+      renderer_->advance(skipped_scene);
     } else {
       advance_without_state(*renderer_,
                             {tick, previous_state_tick, scene.pose, scene.avatar, {}, scene.content_version});

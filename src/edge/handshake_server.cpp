@@ -84,7 +84,9 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Rout
 
   // Without a common version, the reply's is outside the client's range, and the client reports that.
   if (version) {
-    if (!request) {
+    if (!request ||
+        (request->attach && !is_account_authentic(*std::ranges::find(token_keys_, token.key_id, &TokenKey::id), token,
+                                                  request->attach->account))) {
       return false;
     }
     bool is_overflow_join = false;

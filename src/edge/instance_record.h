@@ -20,6 +20,7 @@ struct InstanceRecord {
   /// Constant once the worker has the record.
   StreamIdentity identity;
   IncarnationId incarnation_id = 0;
+  AccountId account_id = 0;
   SecretKey session_key{};
   std::uint32_t token_key_id = 0;
   Address address;

@@ -187,6 +187,8 @@ const InstanceRecord* SiteAdmission::start_instance(TimePoint now, const Session
                        site_.view.get_state_tick(),
                        request.incarnation_id,
                        request.replaced_incarnation_id};
+  attach.account_id = request.account ? request.account->account_id : AccountId{};
+  attach.token_expiry_unix_s = credentials.token.expiry_unix_s;
   site_.table.remove_superseded(attach);
   const std::size_t worker_index = reservation.get_worker_index();
   const auto record = std::make_shared<InstanceRecord>();
@@ -195,6 +197,7 @@ const InstanceRecord* SiteAdmission::start_instance(TimePoint now, const Session
   record->incarnation_id = request.incarnation_id;
   record->identity.attempt_id = request.attempt_id;
   record->identity.mask_key = credentials.mask_key;
+  record->account_id = attach.account_id;
   record->session_key = credentials.session_key;
   record->token_key_id = credentials.token.key_id;
   record->address = address;

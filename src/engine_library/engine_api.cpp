@@ -50,7 +50,12 @@ twinrender_request convert_request(const twinrender_engine& engine, const Engine
       .frame = message.type == TWINRENDER_REQUEST_RENDER ? engine.memory + header.get_frame_offset(message.buffer_index)
                                                          : nullptr,
       .cosmetic_mask = message.has_mask != 0 ? engine.memory + header.get_mask_offset(message.buffer_index) : nullptr,
-      .content_version = static_cast<std::uint32_t>(message.content_version)};
+      .content_version = static_cast<std::uint32_t>(message.content_version),
+      .account_id = message.account_id,
+      .records =
+          reinterpret_cast<const twinrender_record*>(engine.memory + header.get_records_offset(message.slot_index)),
+      .record_count = message.record_count,
+      .records_hash = message.records_hash};
 }
 
 }  // namespace

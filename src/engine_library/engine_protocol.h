@@ -15,7 +15,7 @@ inline constexpr std::uint64_t engine_protocol_id = 0x5457'494E'454E'4701;
 /// Bounds the incomplete requests.
 inline constexpr std::size_t engine_scene_slot_count = 8;
 
-/// Starts the shared memory. The scene slots and the frame buffers follow it.
+/// Starts the shared memory. The scene slots, their records and the frame buffers follow it.
 struct EngineMemoryHeader {
   std::uint64_t protocol_id = engine_protocol_id;
   FrameFormat format;
@@ -26,8 +26,12 @@ struct EngineMemoryHeader {
   [[nodiscard]] constexpr std::size_t get_scene_offset(std::size_t slot_index) const {
     return align_offset(sizeof *this) + slot_index * (entity_count_max + std::size_t{1}) * sizeof(twinrender_entity);
   }
+  [[nodiscard]] constexpr std::size_t get_records_offset(std::size_t slot_index) const {
+    return get_scene_offset(engine_scene_slot_count) +
+           slot_index * account_record_count_max * sizeof(twinrender_record);
+  }
   [[nodiscard]] constexpr std::size_t get_frame_offset(std::size_t buffer_index) const {
-    return align_offset(get_scene_offset(engine_scene_slot_count)) +
+    return align_offset(get_records_offset(engine_scene_slot_count)) +
            buffer_index * align_offset(format.get_frame_size() + format.get_luma_size());
   }
   [[nodiscard]] constexpr std::size_t get_mask_offset(std::size_t buffer_index) const {
@@ -40,6 +44,9 @@ struct EngineMemoryHeader {
 struct EngineRequest {
   std::uint64_t tick = 0;
   std::uint64_t state_tick = 0;
+  std::uint64_t account_id = 0;
+  std::uint64_t records_hash = 0;
+  std::uint64_t record_count = 0;
   std::uint32_t entity_count = 0;
   twinrender_pose pose{};
   std::uint8_t type = 0;  ///< A twinrender_request_type.

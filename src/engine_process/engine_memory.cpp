@@ -49,6 +49,13 @@ void EngineMemory::write_scene(std::size_t slot_index, const Scene& scene) {
   auto* entities = reinterpret_cast<twinrender_entity*>(&memory_[header_.get_scene_offset(slot_index)]);
   entities[0] = convert_entity(*scene.avatar);
   std::ranges::transform(scene.entities, entities + 1, [](const Entity* entity) { return convert_entity(*entity); });
+  static_assert(sizeof(twinrender_record::data) == record_size_max);
+  auto* copy = reinterpret_cast<twinrender_record*>(&memory_[header_.get_records_offset(slot_index)]);
+  for (const SceneRecord& record : scene.records) {
+    copy->key = record.key;
+    copy->size = record.data.size();
+    std::ranges::copy(record.data, std::begin(copy++->data));
+  }
 }
 
 MutableByteView EngineMemory::get_frame(std::size_t buffer_index) const {

@@ -19,11 +19,12 @@ class EngineMemory {
   [[nodiscard]] int get_descriptor() const { return descriptor_.get_value(); }
   [[nodiscard]] std::size_t get_size() const { return header_.get_memory_size(); }
 
-  /// Throws std::invalid_argument if scene has more entities than the profile allows.
+  /// Throws std::invalid_argument if scene has more entities than the profile allows. Its records must be within
+  /// the limits of entity.h.
   void write_scene(std::size_t slot_index, const Scene& scene);
   [[nodiscard]] MutableByteView get_frame(std::size_t buffer_index) const;
   [[nodiscard]] MutableByteView get_mask(std::size_t buffer_index) const;
-  /// Zeroes every scene, frame and mask.
+  /// Zeroes every scene, record, frame and mask.
   void clear_buffers();
 
  private:

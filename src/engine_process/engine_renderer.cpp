@@ -109,6 +109,9 @@ class EngineRenderer final : public AsyncRenderer {
     }
     send_request({scene.tick,
                   scene.state_tick,
+                  scene.account_id,
+                  scene.records_hash,
+                  scene.records.size(),
                   static_cast<std::uint32_t>(scene.entities.size()),
                   {pose.yaw, pose.pitch, pose.roll, pose.field_of_view, pose.east_mm, pose.north_mm, pose.up_mm},
                   static_cast<std::uint8_t>(type),

@@ -48,6 +48,10 @@ bool is_valid_command(const Command& command) {
             return report.boundary_sample.gaps_ms.size() <= gaps_per_sample_max &&
                    report.interior_sample.gaps_ms.size() <= gaps_per_sample_max;
           },
+          [](const BackendCommand& request) {
+            const auto* batch = std::get_if<CommandBatch>(&request.operation);
+            return batch == nullptr || !find_batch_error(*batch);
+          },
           [](const auto&) { return true; },
       },
       command);
@@ -61,7 +65,8 @@ bool is_permitted_for_edge(const Command& command, BootId boot_id) {
     return boot_id != 0 && report->boot_id == boot_id;
   }
   return !std::holds_alternative<RemoveSiteCommand>(command) && !std::holds_alternative<RestorePartCommand>(command) &&
-         !std::holds_alternative<ActivateContentCommand>(command);
+         !std::holds_alternative<ActivateContentCommand>(command) && !std::holds_alternative<BackendCommand>(command) &&
+         !std::holds_alternative<FinishCloseCommand>(command);
 }
 
 }  // namespace twinrender

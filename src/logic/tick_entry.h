@@ -103,7 +103,8 @@ struct InputPreview {
 [[nodiscard]] FormatVersion get_format_version(const Command& command);
 /// Checks the limits that do not depend on state.
 [[nodiscard]] bool is_valid_command(const Command& command);
-/// Returns false for an operator's command, and for a registration in the name of another edge than boot_id.
+/// Returns false for the command of an operator, a backend or a leader, and for a registration in the name of another
+/// edge than boot_id.
 [[nodiscard]] bool is_permitted_for_edge(const Command& command, BootId boot_id);
 
 }  // namespace twinrender

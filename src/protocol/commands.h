@@ -5,6 +5,7 @@
 #include <optional>
 #include <variant>
 
+#include "protocol/backend_commands.h"
 #include "protocol/content_versions.h"
 #include "protocol/handover.h"
 #include "protocol/identifiers.h"
@@ -58,10 +59,13 @@ struct AttachCommand {
   IncarnationId incarnation_id = 0;
   /// From a ResumeHint, and only with join_payload. A delayed command names an earlier incarnation and has no effect.
   std::optional<IncarnationId> replaced_incarnation_id;
+  /// Of the client's token. Both are 0 in a command that an edge sends of its own accord.
+  AccountId account_id = 0;
+  std::int64_t token_expiry_unix_s = 0;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.session_id, self.epoch, self.source_epoch, self.boot_id, self.join_payload, self.request_tick,
-          self.incarnation_id, self.replaced_incarnation_id);
+          self.incarnation_id, self.replaced_incarnation_id, self.account_id, self.token_expiry_unix_s);
   }
 };
 
@@ -166,7 +170,7 @@ struct ActivateContentCommand {
 
 using Command = std::variant<InputCommand, AttachCommand, DetachCommand, RenewCommand, CloseCommand,
                              RegisterSiteCommand, RemoveSiteCommand, AdvanceClockCommand, RestorePartCommand,
-                             ReportStallsCommand, ActivateContentCommand>;
+                             ReportStallsCommand, ActivateContentCommand, BackendCommand, FinishCloseCommand>;
 template <>
 inline constexpr Encoding message_encoding<Command> = Encoding::delimited;
 

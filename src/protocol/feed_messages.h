@@ -14,6 +14,7 @@
 #include "protocol/protocol_versions.h"
 #include "protocol/tick_clock.h"
 #include "protocol/wire.h"
+#include "twinrender/entity.h"
 
 namespace twinrender {
 
@@ -138,6 +139,15 @@ struct CellChange {
   static constexpr std::size_t fixed_field_count = 3;
 };
 
+/// One of the records of a session's account.
+struct RecordChange {
+  SessionId session_id = 0;
+  RecordKey key = 0;
+  std::optional<ByteView> data;  ///< Absent for a removal.
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.session_id, self.key, self.data); }
+};
+
 /// A session at the end of a tick in which its instances on the edge changed.
 struct SessionSnapshot {
   SessionId session_id = 0;
@@ -147,6 +157,7 @@ struct SessionSnapshot {
   IncarnationId incarnation_id = 0;
   IncarnationNumber incarnation_number = 0;
   IncarnationStart incarnation_start;
+  AccountId account_id = 0;
 
   /// A lagging edge's sessions have many unconfirmed ticks, so each is encoded as the distance from its predecessor.
   template <typename Self>
@@ -157,7 +168,8 @@ struct SessionSnapshot {
     }
     visit_cell_key(self.avatar_cell_key, [&](Varint& column, Varint& row) {
       visit(self.session_id, self.epochs, Compact(self.inputs.input_sequence), self.inputs.input_digest, tick_distances,
-            self.incarnation_id, Compact(self.incarnation_number), self.incarnation_start, column, row);
+            self.incarnation_id, Compact(self.incarnation_number), self.incarnation_start, column, row,
+            self.account_id);
     });
     if constexpr (!std::is_const_v<Self>) {
       self.inputs.unconfirmed_ticks.clear();
@@ -199,12 +211,14 @@ struct FeedUpdate {
   TaggedPosition position;  ///< Of the entry.
   /// Active at the end of the entry, or 0 until the cluster's first edge has registered.
   ContentVersion content_version = 0;
+  /// For the sessions that the edge holds. A SessionSnapshot starts without records.
+  std::vector<RecordChange> record_changes;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.subscription_id, self.clock, self.tick, self.previous_tick, self.is_snapshot, self.cell_changes,
           self.dropped_cell_keys, self.inputs, self.sessions, self.rejections, self.site_changes, self.deferred_share,
           self.site_lease, self.members, self.stall_digest, Compact(self.corrected_tick), self.history_id,
-          self.position, self.content_version);
+          self.position, self.content_version, self.record_changes);
   }
   static constexpr std::size_t fixed_field_count = 1;
 };

@@ -6,6 +6,7 @@
 #include "protocol/history_id.h"
 #include "protocol/protocol_versions.h"
 #include "protocol/tick_clock.h"
+#include "protocol/token.h"
 #include "protocol/wire.h"
 
 namespace twinrender {
@@ -57,10 +58,12 @@ struct AttachRequest {
   std::optional<IncarnationId> replaced_incarnation_id;
   /// A recovery has found no other site, so a draining one admits it.
   bool is_last_resort = false;
+  std::optional<AccountProof> account;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.cookie, self.epoch, self.source_epoch, self.kind, self.compatibility_id, self.source_pressure,
-          self.join_payload, self.attempt_id, self.incarnation_id, self.replaced_incarnation_id, self.is_last_resort);
+          self.join_payload, self.attempt_id, self.incarnation_id, self.replaced_incarnation_id, self.is_last_resort,
+          self.account);
   }
 };
 

@@ -10,6 +10,7 @@ using Tick = DistinctInteger<struct TickTag, api::Tick, true>;
 using InputSequence = DistinctInteger<struct InputSequenceTag, api::InputSequence, true>;
 using StreamEpoch = DistinctInteger<struct StreamEpochTag, api::StreamEpoch, true>;
 using SessionId = DistinctInteger<struct SessionIdTag, api::SessionId>;
+using AccountId = DistinctInteger<struct AccountIdTag, api::AccountId>;
 /// Random for each start of an edge process, so that a restarted edge revives no instance.
 using BootId = DistinctInteger<struct BootIdTag, std::uint64_t>;
 /// Random for each client process.

@@ -22,7 +22,7 @@ namespace fs = std::filesystem;
 constexpr std::size_t boot_id_size = 36;
 constexpr std::size_t path_offset = sizeof(RecordedPosition) + boot_id_size;
 /// One page, so that a killed process leaves either the previous contents or the new ones.
-constexpr std::size_t record_size_max = 4096;
+constexpr std::size_t position_file_size_max = 4096;
 
 /// A copy of a data directory has the same ids, and may run on the same machine.
 std::string format_record_name(const RecordedPosition& node, const std::string& origin) {
@@ -32,7 +32,7 @@ std::string format_record_name(const RecordedPosition& node, const std::string& 
 
 /// Returns an empty string if the file cannot be read. The path in a record ends with a zero byte.
 std::string read_record(int directory_descriptor, const std::string& name) {
-  std::string contents(record_size_max, '\0');
+  std::string contents(position_file_size_max, '\0');
   const int descriptor = ::openat(directory_descriptor, name.c_str(), O_RDONLY | O_CLOEXEC);
   contents.resize(std::max<ssize_t>(::read(descriptor, contents.data(), contents.size()), 0));
   ::close(descriptor);
@@ -126,7 +126,8 @@ void SharedMemoryPositionRecord::store_position(const RecordedPosition& recorded
   WireWriter writer(file);
   writer.write_raw(&recorded, sizeof recorded);
   writer.write_raw(origin_.data(), origin_.size());
-  if (file.size() > record_size_max || ::pwrite(file_descriptor_, file.data(), file.size(), 0) != std::ssize(file)) {
+  if (file.size() > position_file_size_max ||
+      ::pwrite(file_descriptor_, file.data(), file.size(), 0) != std::ssize(file)) {
     const std::string name = format_record_name(recorded, origin_);
     log_warning_(fmt::format("cannot write the position record {}; the next start would not notice an old log", name));
     ::unlinkat(directory_descriptor_, name.c_str(), 0);

@@ -86,14 +86,18 @@ SessionCredentials parse_credentials(const char* text) {
   check_argument(text != nullptr, TWINRENDER_ERROR_INVALID_CREDENTIALS);
   std::string_view digits = text;
   digits = digits.substr(0, digits.find_last_not_of(" \r\n") + 1);
-  Bytes bytes = encode_message(SessionCredentials{});
-  check_argument(digits.size() == 2 * bytes.size(), TWINRENDER_ERROR_INVALID_CREDENTIALS);
+  const std::size_t base_size = encode_message(SessionCredentials{}).size();
+  check_argument(digits.size() == 2 * base_size || digits.size() == 2 * (base_size + sizeof(AccountProof)),
+                 TWINRENDER_ERROR_INVALID_CREDENTIALS);
+  Bytes bytes(digits.size() / 2);
   for (std::size_t index = 0; index < bytes.size(); ++index) {
     const char* pair = &digits[2 * index];
     check_argument(std::from_chars(pair, pair + 2, bytes[index], 16).ptr == pair + 2,
                    TWINRENDER_ERROR_INVALID_CREDENTIALS);
   }
-  return decode_message<SessionCredentials>(bytes).value();
+  SessionCredentials credentials = decode_message<SessionCredentials>(bytes).value();
+  credentials.account = decode_message<AccountProof>(ByteView(bytes).subspan(base_size));
+  return credentials;
 }
 
 ClientSettings convert_settings(const twinrender_settings& settings) {

@@ -32,4 +32,9 @@ inline std::uint64_t hash_entity(const Entity& entity) {
   return hash_bytes({reinterpret_cast<const std::uint8_t*>(&entity), sizeof entity});
 }
 
+/// Likewise for a set of records.
+inline std::uint64_t hash_record(const SceneRecord& record) {
+  return extend_hash(extend_hash(0, record.key), hash_bytes(record.data));
+}
+
 }  // namespace twinrender

@@ -34,7 +34,7 @@ class CApiArgumentsTest : public testing::Test {
 
   UdpSocket socket{resolve_address("127.0.0.1:0")};
   std::string address = format_address(socket.get_local_address());
-  std::string credentials = format_credentials({.token = {.session_id = 7}});
+  std::string credentials = format_credentials_line({.token = {.session_id = 7}});
   std::array<twinrender_site, 2> sites{{{"a", 0, 0, address.c_str()}, {"a", 0, 0, address.c_str()}}};
   twinrender_settings settings{credentials.c_str(), sites.data(), 1, 1, {16, 8, true}, "tile"};
   ClientHandle client{nullptr, twinrender_client_destroy};
@@ -120,7 +120,7 @@ TEST_F(CApiArgumentsTest, invalid_calls_fail_and_leave_the_handle_usable) {
   }
   EXPECT_EQ(twinrender_client_get_frame(handle, INT64_MIN, buffer.data(), buffer.size(), nullptr), TWINRENDER_EMPTY);
   EXPECT_EQ(twinrender_client_get_frame(handle, 5, buffer.data(), buffer.size(), nullptr), TWINRENDER_EMPTY);
-  EXPECT_EQ(twinrender_client_set_credentials(handle, format_credentials({.token = {.session_id = 8}}).c_str()),
+  EXPECT_EQ(twinrender_client_set_credentials(handle, format_credentials_line({.token = {.session_id = 8}}).c_str()),
             TWINRENDER_ERROR_INVALID_CREDENTIALS);
   EXPECT_EQ(twinrender_client_set_credentials(handle, credentials.c_str()), TWINRENDER_OK);
   EXPECT_EQ(twinrender_client_send_input(handle, buffer.data(), 129, nullptr), TWINRENDER_ERROR_PAYLOAD_TOO_LARGE);

@@ -201,7 +201,7 @@ TEST_F(CApiClusterTest, a_join_with_another_protocol_version_is_refused) {
 }
 
 TEST_F(CApiClusterTest, an_expired_token_is_reported_and_frames_resume_with_new_credentials) {
-  const std::string valid_credentials = format_credentials(credentials);
+  const std::string valid_credentials = format_credentials_line(credentials);
   credentials = issue_credentials(load_token_keys(config.keys_directory).front(), 7, std::time(nullptr) - 3600);
   start_session(0);
   play_until_event(TWINRENDER_EVENT_FRAMES_STOPPED, "", "token_expired");

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <fmt/format.h>
-
 #include <memory>
 
 #include "protocol/token.h"
@@ -12,8 +10,8 @@ namespace twinrender {
 
 using ClientHandle = std::unique_ptr<twinrender_client, decltype(&twinrender_client_destroy)>;
 
-inline std::string format_credentials(const SessionCredentials& credentials) {
-  return fmt::format("{:02x}\n", fmt::join(encode_message(credentials), ""));
+inline std::string format_credentials_line(const SessionCredentials& credentials) {
+  return format_credentials(credentials) + '\n';
 }
 
 }  // namespace twinrender

@@ -106,7 +106,7 @@ class CApiClusterTest : public testing::Test {
     const EdgeConfig& edge = config.edges[site_index];
     const auto& [id, position, unused_address] = edge.settings.site;
     const twinrender_site site{id.c_str(), position.latitude, position.longitude, edge.address.c_str()};
-    const std::string text = format_credentials(credentials);
+    const std::string text = format_credentials_line(credentials);
     const auto copy_frame = [](void*, const std::uint8_t* encoded, std::size_t size, std::uint8_t* output,
                                std::size_t output_size) {
       return size == output_size && std::copy_n(encoded, size, output);

@@ -61,7 +61,7 @@ class HostedClientTest : public testing::Test {
     return std::exchange(datagrams, {});
   }
 
-  std::string credentials = format_credentials({.token = {.session_id = 7}});
+  std::string credentials = format_credentials_line({.token = {.session_id = 7}});
   twinrender_site site{"a", 0, 0, "127.0.0.1:7101"};
   twinrender_settings settings{.credentials = credentials.c_str(),
                                .sites = &site,

@@ -27,6 +27,9 @@ void send_handshake(TimePoint now, ClientContext& context, const Candidate& dest
       destination.status->unavailability != AttemptReason::feed_lagging && context.session.try_start_renewal(now)) {
     request.renewal_cookie = destination.status->cookie;
   }
+  if (request.attach) {
+    request.attach->account = context.settings.credentials.account;
+  }
   if (!request.attach && !request.close && !request.rollback_missed_count) {
     context.session.record_probe(now);
     // The uplink may still work. Each probe renews, since the client cannot tell which edges run.

@@ -63,6 +63,13 @@ void RendererSlot::queue_scene(const Scene& scene, bool is_frame) {
   QueuedScene copy{scene, *scene.avatar, {}, is_frame};
   copy.scene.avatar = nullptr;
   copy.scene.entities = {};
+  if (!scene.records.empty()) {
+    if (!records_ || records_->get_hash() != scene.records_hash) {
+      records_ = std::make_shared<RecordSet>(scene.records);
+    }
+    copy.records = records_;
+    copy.scene.records = records_->get_records();
+  }
   copy.entities.reserve(scene.entities.size());
   for (const Entity* entity : scene.entities) {
     copy.entities.push_back(*entity);

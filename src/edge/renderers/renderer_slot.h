@@ -6,6 +6,7 @@
 
 #include "edge/renderers/rendered_frame.h"
 #include "protocol/aligned_bytes.h"
+#include "world/record_set.h"
 
 namespace twinrender {
 
@@ -22,10 +23,11 @@ struct SlotStatus {
 
 /// A copy of a scene that waits for the renderer's thread.
 struct QueuedScene {
-  Scene scene;  ///< Its pointers are not set.
+  Scene scene;  ///< Its avatar and entities are not set.
   Entity avatar;
   std::vector<Entity> entities;
   bool is_frame = false;
+  std::shared_ptr<const RecordSet> records;  ///< Owns scene.records.
 };
 
 /// What one pooled renderer's thread, its worker and the RendererPool share: the state, the queue of scenes and the
@@ -98,6 +100,7 @@ class RendererSlot final : public RendererListener {
   SlotStatus status_;
   std::string failure_message_;
   std::deque<QueuedScene> scenes_;
+  std::shared_ptr<const RecordSet> records_;  ///< Of the last scene that had any. Only the worker uses it.
   std::array<FrameBuffer, frames_in_flight_max> buffers_;
   /// The frames that have reached each stage. A frame's number, modulo their count, selects its buffer.
   std::size_t queued_count_ = 0;

@@ -42,6 +42,7 @@ WorldVersionPointer WorldVersion::apply_update(const FeedUpdate& update) const {
   for (const SessionSnapshot& snapshot : update.sessions) {
     is_consistent = is_consistent && next->apply_session_snapshot(snapshot);
   }
+  is_consistent = is_consistent && next->apply_record_changes(update.record_changes);
   return is_consistent && are_cells_valid && are_inputs_valid ? next : nullptr;
 }
 
@@ -85,14 +86,40 @@ bool WorldVersion::apply_session_snapshot(const SessionSnapshot& snapshot) {
   if (avatar == nullptr || snapshot.inputs.unconfirmed_ticks.size() > snapshot.inputs.input_sequence) {
     return false;
   }
-  SessionView session{
-      snapshot.inputs,           snapshot.epochs, *avatar, snapshot.incarnation_id, snapshot.incarnation_number,
-      snapshot.incarnation_start};
+  SessionView session{snapshot.inputs,
+                      snapshot.epochs,
+                      *avatar,
+                      snapshot.incarnation_id,
+                      snapshot.incarnation_number,
+                      snapshot.incarnation_start,
+                      snapshot.account_id};
   if (is_found) {
     sessions_[index] = std::move(session);
   } else {
     session_ids_.insert(session_ids_.begin() + index, snapshot.session_id);
     sessions_.insert(sessions_.begin() + index, std::move(session));
+  }
+  return true;
+}
+
+bool WorldVersion::apply_record_changes(std::span<const RecordChange> changes) {
+  for (auto change = changes.begin(); change != changes.end();) {
+    const SessionId session_id = change->session_id;
+    const auto [index, is_found] = search_id(session_ids_, session_id);
+    if (!is_found) {
+      return false;
+    }
+    RecordSet records = sessions_[index].records ? *sessions_[index].records : RecordSet();
+    for (; change != changes.end() && change->session_id == session_id; ++change) {
+      if (change->data && change->data->size() > record_size_max) {
+        return false;
+      }
+      records.store_record(change->key, change->data);
+    }
+    if (records.get_records().size() > account_record_count_max) {
+      return false;
+    }
+    sessions_[index].records = std::make_shared<RecordSet>(std::move(records));
   }
   return true;
 }
@@ -144,7 +171,7 @@ std::uint64_t WorldVersion::collect_visible_entities(const SessionView& session,
   for (const Entity* entity : entities) {
     __builtin_prefetch(entity);
   }
-  const std::uint64_t avatar_hash = hash_entity(avatar);
+  const std::uint64_t avatar_hash = hash_entity(avatar) + (session.records ? session.records->get_hash() : 0);
   return extend_hash(extend_hash(extend_hash(avatar_hash, hash_entities(entities)), session.input_sequence),
                      session.input_digest);
 }

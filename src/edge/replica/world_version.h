@@ -7,6 +7,7 @@
 
 #include "protocol/feed_messages.h"
 #include "world/nearest_entities.h"
+#include "world/record_set.h"
 
 namespace twinrender {
 
@@ -19,9 +20,17 @@ struct SessionView : InputProgress {
   IncarnationId incarnation_id = 0;
   IncarnationNumber incarnation_number = 0;
   IncarnationStart incarnation_start;
+  AccountId account_id = 0;
+  std::shared_ptr<const RecordSet> records;  ///< Of the account. It may be null without any.
 
   [[nodiscard]] bool has_instance(IncarnationId incarnation, StreamEpoch epoch) const {
     return incarnation == incarnation_id && std::ranges::count(epochs, epoch) > 0;
+  }
+  /// Sets the fields of scene that belong to the account.
+  void add_account(Scene& scene) const {
+    scene.account_id = account_id;
+    scene.records = records ? records->get_records() : std::span<const SceneRecord>();
+    scene.records_hash = records ? records->get_hash() : 0;
   }
 };
 
@@ -68,8 +77,8 @@ class WorldVersion {
   void preload_state(std::size_t query_count) const;
 
   /// Replaces entities with the nearest ones in view range, by stored position with ties broken by id, in unspecified
-  /// order and without the avatar. Returns the state hash, which covers the session's inputs, its avatar and those
-  /// entities, and not the tick. Both depend only on logical state.
+  /// order and without the avatar. Returns the state hash, which covers the session's inputs, its avatar, its records
+  /// and those entities, and not the tick. Both depend only on logical state.
   std::uint64_t collect_visible_entities(const SessionView& session, VisibilityCache& cache,
                                          std::vector<const Entity*>& entities) const;
 
@@ -83,6 +92,7 @@ class WorldVersion {
   [[nodiscard]] bool apply_cell_change(const CellChange& change);
   void apply_input(const FeedInput& input);
   [[nodiscard]] bool apply_session_snapshot(const SessionSnapshot& snapshot);
+  [[nodiscard]] bool apply_record_changes(std::span<const RecordChange> changes);
 
   Grid grid_;
   std::uint32_t visible_entity_count_max_;
