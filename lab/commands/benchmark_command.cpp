@@ -47,6 +47,57 @@ void add_rules_load_options(CLI::App& command, RulesLoad& load) {
       ->check(CLI::Range(0, 100'000'000));
 }
 
+/// The machines of a run come from a file or from two lists.
+struct HostOptions {
+  std::string path;
+  std::vector<std::string> logic_addresses;
+  std::vector<std::string> edge_addresses;
+  std::string own_name;
+};
+
+void add_host_options(CLI::App& command, HostOptions& options, LogicBenchmarkSettings& settings) {
+  CLI::Option* file = command.add_option("--hosts", options.path, "hosts.csv of a run on several machines");
+  CLI::Option* logic =
+      command
+          .add_option("--logic-hosts", options.logic_addresses,
+                      "Instead of --hosts: the addresses that take the voters and then the learners in turn")
+          ->delimiter(',')
+          ->excludes(file);
+  CLI::Option* edges = command.add_option("--edge-hosts", options.edge_addresses, "The addresses that share the edges")
+                           ->delimiter(',')
+                           ->needs(logic);
+  logic->needs(edges);
+  CLI::Option* host =
+      command.add_option("--host", options.own_name, "This machine's name in --hosts, or its address in the lists");
+  file->needs(host);
+  logic->needs(host);
+  for (CLI::Option* option :
+       {command.add_option("--keys", settings.keys_directory, "The keys that all hosts share"),
+        command.add_option("--start-unix-s", settings.start_unix_s, "When the players start to join")}) {
+    option->needs(host);
+    host->needs(option);
+  }
+}
+
+void select_host(const HostOptions& options, LogicBenchmarkSettings& settings) {
+  if (!options.path.empty()) {
+    settings.hosts = load_hosts(options.path);
+  }
+  for (const auto& [addresses, role] :
+       {std::pair{options.logic_addresses, HostRole::logic}, {options.edge_addresses, HostRole::district}}) {
+    for (const std::string& address : addresses) {
+      if (std::ranges::count(settings.hosts, address, &Host::name) > 0) {
+        throw InputError(fmt::format("--logic-hosts and --edge-hosts repeat the address {:?}", address));
+      }
+      settings.hosts.push_back({address, address, role});
+    }
+  }
+  if (!options.own_name.empty() || !settings.hosts.empty()) {
+    settings.host_index = get_host_index(settings.hosts, options.own_name,
+                                         options.path.empty() ? "--logic-hosts and --edge-hosts" : options.path);
+  }
+}
+
 /// `benchmark logic` starts its nodes with this command.
 void add_node_command(CLI::App& parent, CommandContext& context) {
   const auto load = std::make_shared<RulesLoad>();
@@ -89,24 +140,19 @@ void add_benchmark_command(CLI::App& app, CommandContext& context) {
       ->excludes("--edges");
   command->add_option("--threads", settings->thread_count, "Number of driver threads; 0 to follow the load")
       ->check(CLI::Range(0, 256));
+  command
+      ->add_option("--apply-threads", settings->apply_thread_count,
+                   "Threads of each node; 0 to divide the cores among the nodes")
+      ->check(CLI::Range(0, 256));
   add_rules_load_options(*command, settings->rules_load);
   command->add_option("--data-directory", settings->parent_directory, "Where the nodes keep their temporary data");
-  CLI::Option* hosts = command->add_option("--hosts", "hosts.csv of a run on several machines")->expected(1);
-  CLI::Option* host = command->add_option("--host", "This machine's name in --hosts")->expected(1);
-  for (CLI::Option* option :
-       {host, command->add_option("--keys", settings->keys_directory, "The keys that all hosts share"),
-        command->add_option("--start-unix-s", settings->start_unix_s, "When the players start to join")}) {
-    option->needs(hosts);
-    hosts->needs(option);
-  }
-  command->callback([&context, settings, hosts, host] {
+  const auto host_options = std::make_shared<HostOptions>();
+  add_host_options(*command, *host_options, *settings);
+  command->callback([&context, settings, host_options] {
     settings->program = std::filesystem::read_symlink("/proc/self/exe");
-    if (!hosts->empty()) {
-      settings->hosts = load_hosts(hosts->as<std::string>());
-      settings->host_index = get_host_index(settings->hosts, host->as<std::string>(), hosts->as<std::string>());
-    }
+    select_host(*host_options, *settings);
     const ReportJson result = run_logic_benchmark(*settings, context.game);
-    std::puts((hosts->empty() ? create_benchmark_report({&result, 1}).dump(2) : result.dump()).c_str());
+    std::puts((settings->hosts.empty() ? create_benchmark_report({&result, 1}).dump(2) : result.dump()).c_str());
   });
 }
 

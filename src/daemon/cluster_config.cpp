@@ -109,6 +109,7 @@ class ConfigReader {
     node.data_directory = reader.get_path("data_directory");
     assign_if_present(node.snapshot_interval_entry_count,
                       reader.find_integer("snapshot_interval_entry_count", 1, 1'000'000));
+    assign_if_present(node.apply_thread_count, reader.find_integer("apply_thread_count", 0, 256));
     return node;
   }
 

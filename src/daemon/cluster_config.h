@@ -29,6 +29,8 @@ struct LogicConfig : NodeConfig {
   bool is_voter = true;
   std::filesystem::path data_directory;
   std::uint64_t snapshot_interval_entry_count = ConsensusSettings{}.snapshot_interval_entry_count;
+  /// The most threads that run thread-safe rules. 0 follows the cores that the process may use.
+  std::size_t apply_thread_count = 0;
 
   [[nodiscard]] Member get_member() const { return {id, address, is_voter}; }
 };

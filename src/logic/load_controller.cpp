@@ -63,6 +63,10 @@ Duration compute_feed_delay(std::span<const TickCount> lags) {
 
 }  // namespace
 
+Duration SealSample::get_member_delay() const {
+  return std::max(commit_delay, compute_feed_delay(feed_lags));
+}
+
 LoadController::LoadController(std::size_t size_limit_min, const LoadLimits& limits)
     : size_limit_min_(static_cast<double>(size_limit_min)),
       size_limit_(std::max<double>(limits.entry_size, size_limit_min_)),
@@ -71,6 +75,11 @@ LoadController::LoadController(std::size_t size_limit_min, const LoadLimits& lim
       ticks_since_congestion_(congestion_memory_tick_count) {}
 
 void LoadController::add_sample(const SealSample& sample) {
+  time_limit_.add_sample(sample);
+  // Until the first inputs have been measured, the entries are too small to say anything about the capacity.
+  if (!sample.input_time && sample.queued_input_count > get_input_count_max()) {
+    return;
+  }
   if (!sample.are_inputs_held) {
     const double ceiling = std::max(guaranteed_size_factor * mean_entry_size_, compute_surplus_limit(sample));
     update_size_limit(sample);
@@ -100,7 +109,7 @@ double LoadController::compute_surplus_limit(const SealSample& sample) const {
 }
 
 void LoadController::update_size_limit(const SealSample& sample) {
-  const Duration delay = std::max(sample.commit_delay, compute_feed_delay(sample.feed_lags));
+  const Duration delay = sample.get_member_delay();
   delayed_tick_count_ = delay > congested_commit_delay ? delayed_tick_count_ + 1 : 0;
   const bool has_skipped_tick = sample.seal_delay >= tick_period;
   skip_rate_ += ((has_skipped_tick ? 1 : 0) - skip_rate_) / skip_rate_tick_count;
@@ -132,12 +141,17 @@ bool LoadController::is_near_congested_limit() const {
 }
 
 void LoadController::update_admitted_share(const SealSample& sample) {
-  const double queued_entry_count = static_cast<double>(sample.queued_size) / size_limit_;
+  if (sample.queued_input_count > 0) {
+    input_size_ = static_cast<double>(sample.queued_input_size) / static_cast<double>(sample.queued_input_count);
+  }
+  const double input_size_limit = std::min(size_limit_, input_size_ * static_cast<double>(get_input_count_max()));
+  const double queued_entry_count = std::max(static_cast<double>(sample.queued_size) / size_limit_,
+                                             static_cast<double>(sample.queued_input_size) / input_size_limit);
   if (admitted_share_ == 1 && queued_entry_count < queued_entry_count_max) {
     return;
   }
   const double target_size =
-      size_limit_ *
+      input_size_limit *
       std::max(target_entry_share_min, 1 + (queued_entry_count_target - queued_entry_count) / correction_tick_count);
   const double ratio =
       std::clamp(target_size / static_cast<double>(sample.offered_size + 1), offered_ratio_min, offered_ratio_max);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "logic/apply_time_limit.h"
 #include "logic/tick_entry.h"
 #include "protocol/time.h"
 
@@ -14,10 +15,17 @@ struct SealSample {
   std::size_t queued_size = 0;       ///< Of the commands that wait for an entry.
   std::size_t replicated_size = 0;   ///< Of all messages to peers since the previous sample.
   bool are_inputs_held = false;      ///< The next entry takes no inputs, so it says nothing about the capacity.
+  std::size_t queued_input_count = 0;
+  std::size_t queued_input_size = 0;
+  std::optional<Duration> input_time = Duration{};  ///< See InputApplier::get_input_time().
+
+  /// Returns commit_delay, or by how much most feed nodes exceed their ordinary lag if that is more.
+  [[nodiscard]] Duration get_member_delay() const;
 };
 
 /// Keeps a leader's load within what its thread, its links, a majority and most feed nodes can process. One loop fits
-/// the entry size limit to their delays. Another makes the edges defer inputs until the offered ones fit that limit.
+/// the entry size limit to their delays, and ApplyTimeLimit bounds an entry's inputs by their cost. A third makes the
+/// edges defer inputs until the offered ones fit both limits.
 ///
 /// Entries above twice their mean size drain a backlog. That surplus is further limited to what the slowest feed node
 /// and peer_egress_per_entry_max permit, so a slow node can prolong a drain but cannot throttle the ordinary load.
@@ -28,6 +36,7 @@ class LoadController {
 
   void add_sample(const SealSample& sample);
   [[nodiscard]] LoadLimits get_limits() const;
+  [[nodiscard]] std::size_t get_input_count_max() const { return time_limit_.get_input_count_max(); }
 
  private:
   void update_size_limit(const SealSample& sample);
@@ -36,6 +45,8 @@ class LoadController {
   [[nodiscard]] bool is_near_congested_limit() const;
   void update_admitted_share(const SealSample& sample);
 
+  ApplyTimeLimit time_limit_;
+  double input_size_ = entry_input_size_max;  ///< The mean in the last queue that had inputs.
   double size_limit_min_;
   double size_limit_;
   double admitted_share_;

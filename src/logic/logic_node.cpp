@@ -50,7 +50,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
         game_(game),
         peers_(peers),
         now_(now),
-        replica_(game, static_cast<std::uint32_t>(extend_hash(0, settings.consensus.random_seed))),
+        replica_(game, static_cast<std::uint32_t>(extend_hash(0, settings.consensus.random_seed)),
+                 {.pool = settings.apply_pool, .read_clock = settings.read_processing_clock}),
         feed_(state_, clock_.get_clock(), edges),
         consensus_(now, settings.consensus, disk, *this, *this) {
     finish_event();
@@ -416,8 +417,12 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
          .queued_size = sequencer_->get_queued_size(),
          .replicated_size =
              statistics_.peer_byte_count - std::exchange(sampled_peer_byte_count_, statistics_.peer_byte_count),
-         .are_inputs_held = sequencer_->are_inputs_held(last_sealed_tick_)});
+         .are_inputs_held = sequencer_->are_inputs_held(last_sealed_tick_),
+         .queued_input_count = sequencer_->get_queued_input_count(),
+         .queued_input_size = sequencer_->get_queued_input_size(),
+         .input_time = state_.get_input_applier().get_input_time()});
     sequencer_->set_limits(load_controller_->get_limits());
+    sequencer_->set_input_count_max(load_controller_->get_input_count_max());
     if (sequencer_->get_in_flight_entry_count() >= in_flight_entry_count_max) {
       return;
     }
@@ -703,6 +708,7 @@ const SessionTable& LogicNode::get_sessions() const {
 
 LogicStatistics LogicNode::get_statistics() const {
   const LogicState& state = implementation_->state_;
+  const ApplyStatistics& inputs = state.get_input_applier().get_statistics();
   const FeedServerStatistics feed = implementation_->feed_.get_statistics();
   return {.applied_tick = state.get_tick(),
           .session_count = state.get_sessions().get_session_count(),
@@ -710,6 +716,9 @@ LogicStatistics LogicNode::get_statistics() const {
           .entity_count = state.get_entities().get_entity_count(),
           .subscribed_edge_count = feed.subscribed_edge_count,
           .applied_input_count = state.get_applied_input_count(),
+          .speculated_input_count = inputs.speculated_input_count,
+          .repeated_input_count = inputs.repeated_input_count,
+          .input_apply_seconds = std::chrono::duration<double>(inputs.total_time).count(),
           .dropped_command_count = implementation_->statistics_.dropped_command_count,
           .malformed_message_count = implementation_->statistics_.malformed_message_count +
                                      implementation_->consensus_.get_status().malformed_message_count,

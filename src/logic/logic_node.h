@@ -9,6 +9,8 @@
 
 namespace twinrender {
 
+class TaskPool;
+
 struct LogicSettings {
   ConsensusSettings consensus;
   /// The tick of a new cluster's first entry.
@@ -18,6 +20,8 @@ struct LogicSettings {
   std::uint32_t entry_size_limit_min = 64U << 10U;
   /// Measures the time that entries take to apply. In virtual time they take none.
   std::function<TimePoint()> read_processing_clock = [] { return TimePoint{}; };
+  /// Runs the inputs of thread-safe rules, and calls read_processing_clock. Null for serial apply.
+  TaskPool* apply_pool = nullptr;
 };
 
 struct LogicStatistics {
@@ -27,6 +31,10 @@ struct LogicStatistics {
   std::size_t entity_count = 0;
   std::size_t subscribed_edge_count = 0;
   std::uint64_t applied_input_count = 0;
+  /// See ApplyStatistics.
+  std::uint64_t speculated_input_count = 0;
+  std::uint64_t repeated_input_count = 0;
+  double input_apply_seconds = 0;
   std::uint64_t dropped_command_count = 0;
   std::uint64_t malformed_message_count = 0;
   std::uint64_t feed_byte_count = 0;

@@ -12,8 +12,10 @@ namespace twinrender {
 class Replica {
  public:
   /// See ReplicaReport for replica_id, which must differ between the starts of a node.
-  explicit Replica(const Game& game, std::uint32_t replica_id = 0)
-      : replica_id_(replica_id), state_(game.get_profile(), game.get_logic()) {}
+  explicit Replica(const Game& game, std::uint32_t replica_id = 0, ApplySettings apply_settings = {})
+      : replica_id_(replica_id), state_(game.get_profile(), game.get_logic()) {
+    state_.set_apply_settings(std::move(apply_settings));
+  }
 
   void apply_recovery(ClusterId predecessor_id) { state_.apply_recovery(predecessor_id); }
   void set_cluster_id(ClusterId cluster_id) { state_.set_cluster_id(cluster_id); }

@@ -7,6 +7,8 @@ namespace {
 
 /// The queue holds this many entries of inputs. Above half of that, a session may have only one input in it.
 constexpr std::size_t queued_entry_count_max = 8;
+/// A few slow inputs do not make the queue drop the next ones.
+constexpr std::size_t queue_count_limit_min = 4096;
 /// However many other commands an entry has, inputs get its size limit divided by this.
 constexpr std::size_t input_share_divisor = 4;
 
@@ -56,7 +58,10 @@ bool Sequencer::add_input(const InputCommand& command, ByteView encoding) {
   offered_size_ += encoding.size();
   const bool has_queued_input = is_in_flight && record->input_number > dequeued_input_count_;
   const std::size_t queue_size_max = std::min(queued_entry_count_max * limits_.entry_size, entry_input_size_max);
-  if (get_queued_size() + encoding.size() > (has_queued_input ? queue_size_max / 2 : queue_size_max)) {
+  const std::size_t queue_count_max = std::max(queued_entry_count_max * input_count_max_, queue_count_limit_min);
+  const std::size_t divisor = has_queued_input ? 2 : 1;
+  if (get_queued_size() + encoding.size() > queue_size_max / divisor ||
+      queued_inputs_.size() >= queue_count_max / divisor) {
     return false;
   }
   queued_inputs_.push_back({command.session_id, command.sequence, command.incarnation_number,
@@ -90,8 +95,9 @@ Bytes Sequencer::seal_entry(TimePoint now, TickEntry header) {
       EntryRecord{.tick = header.tick, .seal_time = now, .attaches = std::exchange(queued_attaches_, {})});
   const std::size_t size_limit = limits_.entry_size;
   const std::size_t remaining_size = size_limit - std::min(size_limit, other_records_.size());
-  const std::vector<QueuedInput> inputs = dequeue_inputs(
-      are_inputs_held(header.tick) ? 0 : std::max(remaining_size, size_limit / input_share_divisor), entry);
+  const std::vector<QueuedInput> inputs =
+      dequeue_inputs(are_inputs_held(header.tick) ? 0 : std::max(remaining_size, size_limit / input_share_divisor),
+                     input_count_max_, entry);
   // The inputs come first, so that a close does not precede its session's last input.
   Bytes commands;
   Bytes indexed_inputs;
@@ -109,9 +115,11 @@ Bytes Sequencer::seal_entry(TimePoint now, TickEntry header) {
   return encode_stored_message(header, format_version_);
 }
 
-std::vector<Sequencer::QueuedInput> Sequencer::dequeue_inputs(std::size_t size_limit, EntryRecord& entry) {
+std::vector<Sequencer::QueuedInput> Sequencer::dequeue_inputs(std::size_t size_limit, std::size_t count_max,
+                                                              EntryRecord& entry) {
   std::vector<QueuedInput> inputs;
-  for (std::size_t size = 0; size < size_limit && !queued_inputs_.empty(); queued_inputs_.pop_front()) {
+  for (std::size_t size = 0; size < size_limit && inputs.size() < count_max && !queued_inputs_.empty();
+       queued_inputs_.pop_front()) {
     size += inputs.emplace_back(queued_inputs_.front()).size;
     entry.input_session_ids.push_back(inputs.back().session_id);
   }
@@ -157,7 +165,7 @@ void Sequencer::encode_inputs(std::span<const QueuedInput> inputs, const EntryRe
 
 void Sequencer::discard_last_entry() {
   // A queued input may follow a discarded one of its session.
-  std::ignore = dequeue_inputs(input_records_.size(), sealed_entries_.back());
+  std::ignore = dequeue_inputs(input_records_.size(), queued_inputs_.size(), sealed_entries_.back());
   input_records_.clear();
   is_holding_report_lost_ = true;
   session_changes_.discard_last_entry();

@@ -7,7 +7,7 @@
 namespace twinrender {
 
 /// Collects the commands of one leader's term into entries, without the repeats that are applied or in flight.
-/// Inputs that exceed an entry's size limit wait for later entries, in order of arrival. All sizes are those of
+/// Inputs that exceed an entry's limits wait for later entries, in order of arrival. All sizes are those of
 /// Command records, although an entry holds most inputs as the shorter IndexedInput.
 class Sequencer {
  public:
@@ -20,6 +20,8 @@ class Sequencer {
     inputs_.prefetch_records(session_ids);
   }
   void set_limits(const LoadLimits& limits) { limits_ = limits; }
+  /// Bounds the inputs of an entry. It must be at least 1.
+  void set_input_count_max(std::size_t count) { input_count_max_ = count; }
   /// Its entries hold only the commands and fields of this version, which must not decrease.
   void set_format_version(FormatVersion version) { format_version_ = version; }
   [[nodiscard]] FormatVersion get_format_version() const { return format_version_; }
@@ -42,6 +44,8 @@ class Sequencer {
     return sealed_entries_.empty() ? Duration{} : now - sealed_entries_.front().seal_time;
   }
   [[nodiscard]] std::size_t get_queued_size() const { return input_records_.size() + other_records_.size(); }
+  [[nodiscard]] std::size_t get_queued_input_count() const { return queued_inputs_.size(); }
+  [[nodiscard]] std::size_t get_queued_input_size() const { return input_records_.size(); }
   /// Returns the size of the inputs since the last call that were neither repeats nor out of order.
   [[nodiscard]] std::size_t take_offered_size() { return std::exchange(offered_size_, 0); }
 
@@ -75,8 +79,9 @@ class Sequencer {
 
   bool add_input(const InputCommand& command, ByteView encoding);
   [[nodiscard]] bool try_record_attach(const AttachCommand& command);
-  /// Removes inputs from the queue until they reach size_limit. Their records remain in input_records_.
-  [[nodiscard]] std::vector<QueuedInput> dequeue_inputs(std::size_t size_limit, EntryRecord& entry);
+  /// Removes inputs from the queue until they reach a limit. Their records remain in input_records_.
+  [[nodiscard]] std::vector<QueuedInput> dequeue_inputs(std::size_t size_limit, std::size_t count_max,
+                                                        EntryRecord& entry);
   /// Moves the records of the dequeued inputs to commands, or to indexed_inputs where that encoding is valid.
   void encode_inputs(std::span<const QueuedInput> inputs, const EntryRecord& entry, Bytes& commands,
                      Bytes& indexed_inputs);
@@ -85,6 +90,7 @@ class Sequencer {
   const LogicState& state_;
   FormatVersion format_version_ = state_.get_format_version();
   LoadLimits limits_;
+  std::size_t input_count_max_ = entry_input_size_max;
   std::size_t offered_size_ = 0;
   Tick held_tick_ = 0;
   /// The last report that raised held_tick_. Only its entry makes the clock jump there, and its edge may not repeat it.

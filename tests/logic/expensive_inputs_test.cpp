@@ -1,24 +1,101 @@
-// The rules need more than a tick for the inputs of the smallest entry.
+// The rules need more than a tick for the inputs that the edges offer.
+#include <gtest/gtest.h>
+
 #include "logic/load_controller.h"
-#include "logic/logic_node.h"
-#include "support/known_issue.h"
+#include "support/feed_cluster.h"
 
 namespace twinrender {
 namespace {
 
-TEST(ExpensiveInputs, known_issue_an_entry_under_overload_takes_at_most_two_ticks_to_apply) {
-  constexpr Duration input_apply_time = 20us;
-  constexpr std::int64_t input_size = 22;
+TEST(ExpensiveInputs, an_entry_under_overload_takes_at_most_a_tick_to_apply) {
+  constexpr Duration input_time = 20us;
+  constexpr std::size_t input_size = 22;
   constexpr std::size_t queued_size = entry_input_size_max;
   LoadController controller(LogicSettings{}.entry_size_limit_min, {});
   Duration apply_time{};
   for (int entry_index = 0; entry_index < 10'000; ++entry_index) {
     controller.add_sample({.seal_delay = std::max(apply_time - tick_period, Duration{}),
                            .offered_size = queued_size,
-                           .queued_size = queued_size});
-    apply_time = controller.get_limits().entry_size / input_size * input_apply_time;
+                           .queued_size = queued_size,
+                           .queued_input_count = queued_size / input_size,
+                           .queued_input_size = queued_size,
+                           .input_time = input_time});
+    apply_time =
+        input_time * std::min(controller.get_limits().entry_size / input_size, controller.get_input_count_max());
+    ASSERT_LE(apply_time, tick_period);
   }
-  EXPECT_KNOWN_FAILURE(EXPECT_LE(apply_time, 2 * tick_period));
+  EXPECT_GT(apply_time, tick_period / 2);
+}
+
+/// The first session also starts a timer that runs in every tick.
+class ExpensiveGame final : public MarkerGame {
+ public:
+  Entity open_session(World& world, api::SessionId, ByteView) const override {
+    world.set_timer(game_entity_bit, world.get_tick() + 1);
+    return {};
+  }
+  void apply_input(World&, api::SessionId, ByteView) const override { cluster->add_processing_time(input_time); }
+  void handle_timer(World& world, EntityId id) const override {
+    cluster->add_processing_time(timer_time);
+    world.set_timer(id, world.get_tick() + 1);
+  }
+
+  FeedCluster* cluster = nullptr;
+  Duration input_time{};
+  Duration timer_time{};
+};
+
+struct OverloadCase {
+  Duration leader_input_time;
+  Duration follower_input_time;
+  Duration timer_time;
+};
+
+/// 2,000 sessions start at once to offer inputs as fast as they commit.
+TEST(ExpensiveInputs, ticks_continue_without_an_election_while_inputs_wait) {
+  constexpr std::uint32_t session_count = 2000;
+  for (const auto& [leader_input_time, follower_input_time, timer_time] :
+       {OverloadCase{50us, 50us, 0ms}, {200us, 200us, 0ms}, {50us, 50us, 8ms}, {25us, 50us, 0ms}}) {
+    SCOPED_TRACE(fmt::format("leader_input_us={} timer_ms={}", leader_input_time / 1us, timer_time / 1ms));
+    std::array<ExpensiveGame, FeedCluster::node_count> games;
+    FeedCluster cluster;
+    for (std::size_t index = 0; index < games.size(); ++index) {
+      games[index].cluster = &cluster;
+      cluster.restart_node(index, games[index]);
+    }
+    cluster.run_for(3s);
+    for (std::uint32_t id = 1; id <= session_count; ++id) {
+      cluster.client.submit_command(make_join(id, FeedCluster::boot_id));
+      cluster.run_for(id % 100 == 0 ? tick_period : 0ms);
+    }
+    cluster.run_for(200ms);
+    LogicNode& leader = *cluster.nodes[cluster.find_leader()]->logic;
+    for (std::size_t index = 0; index < games.size(); ++index) {
+      games[index].input_time = index == cluster.find_leader() ? leader_input_time : follower_input_time;
+      games[index].timer_time = timer_time;
+    }
+    const std::uint64_t term = leader.get_consensus().get_status().term;
+    const auto offer_inputs = [&](Duration duration) {
+      for (const TimePoint end = cluster.now + duration; cluster.now < end; cluster.run_for(2 * tick_period)) {
+        for (std::uint32_t id = 1; id <= session_count; ++id) {
+          const SessionView& session = *cluster.version->find_session(id);
+          cluster.client.submit_command(
+              InputCommand{id, session.input_sequence + 1, session.input_sequence, {1}, session.incarnation_number});
+        }
+      }
+    };
+    std::ignore = cluster.take_longest_gap();
+    offer_inputs(2s);
+    EXPECT_LE(cluster.take_longest_gap(), 100ms);
+    const std::uint64_t first_index = leader.get_consensus().get_status().applied_index;
+    const std::uint64_t first_input_count = leader.get_statistics().applied_input_count;
+    offer_inputs(4s);
+    EXPECT_EQ(leader.get_consensus().get_status().term, term);
+    EXPECT_LE(cluster.take_longest_gap(), 4 * tick_period);
+    EXPECT_GE(leader.get_consensus().get_status().applied_index - first_index, 4 * 58);
+    const Duration input_time = follower_input_time * (leader.get_statistics().applied_input_count - first_input_count);
+    EXPECT_GE(input_time, (4s - 4 * ticks_per_second * timer_time) / 2);
+  }
 }
 
 }  // namespace

@@ -44,7 +44,8 @@ void check_completeness(std::span<const ReportJson> host_results) {
   const ReportJson& run = host_results.front().at("run");
   std::set<std::size_t> host_indexes;
   for (const ReportJson& result : host_results) {
-    if (result.at("run") != run || !host_indexes.insert(result.at("host_index").get<std::size_t>()).second) {
+    if (result.at("run") != run || result.at("host_index") >= run.at("hosts") ||
+        !host_indexes.insert(result.at("host_index").get<std::size_t>()).second) {
       throw InputError(fmt::format("the result with host_index={} is repeated or belongs to another run",
                                    result.at("host_index").dump()));
     }
@@ -68,6 +69,12 @@ ReportJson format_node_result(const LogicStatus& before, const LogicStatus& afte
           {"sessions", after.statistics.session_count},
           {"entities", after.statistics.entity_count},
           {"applied_inputs_per_s", compute_rate(&LogicStatistics::applied_input_count)},
+          {"speculated_inputs_per_s", compute_rate(&LogicStatistics::speculated_input_count)},
+          {"repeated_inputs_per_s", compute_rate(&LogicStatistics::repeated_input_count)},
+          {"input_apply_ms_per_tick",
+           round_decimal(1000 * (after.statistics.input_apply_seconds - before.statistics.input_apply_seconds) /
+                             duration_s / ticks_per_second,
+                         2)},
           {"feed_bytes_per_s", compute_rate(&LogicStatistics::feed_byte_count)},
           {"peer_bytes_per_s", compute_rate(&LogicStatistics::peer_byte_count)},
           {"dropped_commands", after.statistics.dropped_command_count},
@@ -90,9 +97,11 @@ ReportJson format_driver_result(const DriverStatistics& statistics, double durat
 ReportJson create_benchmark_report(std::span<const ReportJson> host_results) {
   check_completeness(host_results);
   std::vector<ReportJson> nodes;
+  std::vector<double> stolen_percents(host_results.size());
   std::map<std::string, double> sums;
   std::map<std::string, Histogram> histograms;
   for (const ReportJson& result : host_results) {
+    stolen_percents.at(result.at("host_index")) = result.value("stolen_percent", 0.0);
     nodes.insert(nodes.end(), result.at("nodes").begin(), result.at("nodes").end());
     for (const auto& item : result.at("driver").items()) {
       if (item.value().is_number()) {
@@ -134,6 +143,7 @@ ReportJson create_benchmark_report(std::span<const ReportJson> host_results) {
         {{"threads", std::llround(sums["threads"])},
          {"cpu_cores", round_decimal(sums["cpu_cores"], 3)},
          {"send_delay_ms", format_percentiles(histograms["send_delay"])}}},
+       {"stolen_percent_by_host", stolen_percents},
        {"nodes", nodes},
        {"hardware", host_results.front().at("hardware")}});
   return report;

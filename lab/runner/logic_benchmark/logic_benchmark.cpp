@@ -4,11 +4,14 @@
 
 #include <future>
 
+#include "daemon/host_requirements.h"
 #include "daemon/keys.h"
 #include "daemon/process_resources.h"
 #include "history/definitions.h"
+#include "logic/apply/task_pool.h"
 #include "protocol/errors.h"
 #include "protocol/time.h"
+#include "runner/host_meter.h"
 #include "runner/host_result.h"
 #include "runner/interruption.h"
 #include "runner/local_cluster.h"
@@ -80,6 +83,11 @@ ClusterConfig create_cluster_files(const LogicBenchmarkSettings& settings, const
   ClusterConfig config = create_scenario_cluster(
       scenario, is_local ? std::vector{create_loopback_host()} : settings.hosts, placement,
       {is_local ? directory / "keys" : fs::absolute(settings.keys_directory), directory / "data"}, 1);
+  const auto node_count = static_cast<double>(std::ranges::count(placement.logic_hosts, settings.host_index));
+  const std::size_t shared_thread_count = choose_apply_thread_count(measure_core_count() / std::max(node_count, 1.0));
+  for (LogicConfig& node : config.logic_nodes) {
+    node.apply_thread_count = settings.apply_thread_count != 0 ? settings.apply_thread_count : shared_thread_count;
+  }
   if (is_local) {
     generate_keys(config.keys_directory);
   }
@@ -139,6 +147,7 @@ class LogicBenchmark {
   struct Sample {
     TimePoint time;
     double driver_cpu_seconds = 0;
+    HostCounters host;
     std::vector<LogicStatus> nodes;
   };
 
@@ -172,7 +181,7 @@ class LogicBenchmark {
 
   /// An overloaded node may miss a request, so each is repeated for up to status_timeout.
   Sample take_sample() {
-    Sample sample{Clock::now(), get_cpu_seconds()};
+    Sample sample{Clock::now(), get_cpu_seconds(), read_host_counters()};
     for (const auto& [index, node] : cluster_.get_logic_nodes()) {
       std::optional<LogicStatus> status = node->find_status(&AdminClient::get_logic_status);
       while (!status && Clock::now() - sample.time < status_timeout) {
@@ -266,6 +275,9 @@ class LogicBenchmark {
     ReportJson driver = format_driver_result(statistics, duration_s);
     driver["threads"] = driver_results_.size();
     driver["cpu_cores"] = (last.driver_cpu_seconds - first.driver_cpu_seconds) / duration_s;
+    HostMeter meter;
+    meter.add_sample(0, first.host);
+    meter.add_sample(duration_s, last.host);
     return {{"run",
              {{"edge_kind", "synthetic"},
               {"load", settings_.load},
@@ -277,6 +289,7 @@ class LogicBenchmark {
               {"find_nearest", nearest_query_names.at(static_cast<std::size_t>(settings_.rules_load.query_kind))},
               {"edges", city_.get_edge_count()}}},
             {"host_index", settings_.host_index},
+            {"stolen_percent", meter.get_usage().at("stolen_percent")},
             {"nodes", nodes},
             {"driver", driver},
             {"hardware", describe_hardware()}};

@@ -22,6 +22,8 @@ struct LogicBenchmarkSettings {
   std::size_t players_per_server = 0;
   /// 0 for enough threads for the edges and the load.
   std::size_t thread_count = 0;
+  /// Of each node. 0 divides this machine's cores among its nodes.
+  std::size_t apply_thread_count = 0;
   /// The benchmark sets extent_cm to that of the city.
   RulesLoad rules_load;
   std::filesystem::path program;

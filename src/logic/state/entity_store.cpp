@@ -9,10 +9,6 @@ namespace {
 /// The timer queue is rebuilt when cancellations have made it this many times as large as necessary.
 constexpr std::size_t queued_timer_factor_max = 32;
 
-bool is_avatar(EntityId id) {
-  return (id & game_entity_bit) == 0;
-}
-
 std::uint64_t hash_timer(EntityId id, Tick tick) {
   return extend_hash(extend_hash(0, id), tick);
 }

@@ -9,6 +9,10 @@
 
 namespace twinrender {
 
+[[nodiscard]] inline bool is_avatar(EntityId id) {
+  return (id & game_entity_bit) == 0;
+}
+
 /// An entity changed in a cell, entered it or left it.
 struct EntityChange {
   CellKey cell_key = 0;

@@ -47,7 +47,9 @@ class NearestSelection {
     // Entities at one position are in id order, so the first that is refused ends their run.
     for (auto entity = middle; entity != entities.end() && is_in_reach(*entity);) {
       const WorldPosition position = entity->position;
-      if (!offer_entity(*entity++) && entity != entities.end() && entity->position == position) {
+      const bool is_selected = offer_entity(*entity);
+      ++entity;
+      if (!is_selected && entity != entities.end() && entity->position == position) {
         entity = std::partition_point(entity, entities.end(),
                                       [&](const NearbyEntity& other) { return other.position == position; });
       }

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <functional>
+
+#include "protocol/time.h"
+
+namespace twinrender {
+
+class TaskPool;
+
+/// How a node runs the rules. None of it affects their results.
+struct ApplySettings {
+  /// Null for serial apply.
+  TaskPool* pool = nullptr;
+  /// Measures the cost of inputs. The threads of pool call it too.
+  std::function<TimePoint()> read_clock = [] { return TimePoint{}; };
+  /// Uses all threads of pool whatever the cost, which makes cheap rules slower. It is for tests and benchmarks of
+  /// parallel apply. See journal/parallel-apply.md.
+  bool is_parallel_forced = false;
+};
+
+struct ApplyStatistics {
+  std::uint64_t speculated_input_count = 0;
+  /// Of those, the ones that ran again, since an earlier input had changed what they read or since they threw.
+  std::uint64_t repeated_input_count = 0;
+  Duration total_time{};        ///< Elapsed while inputs were applied.
+  Duration speculation_time{};  ///< The part of it in which the threads ran.
+};
+
+}  // namespace twinrender

@@ -1,0 +1,123 @@
+#include "logic/apply/speculative_world.h"
+
+namespace twinrender {
+
+void SpeculativeWorld::reset(const RulesWorld& base) {
+  store_ = &base.get_entities();
+  reads_.clear();
+  writes_.clear();
+  queries_.clear();
+  transaction_ends_.assign(1, {});
+}
+
+void SpeculativeWorld::finish_transaction() {
+  transaction_ends_.push_back({reads_.size(), writes_.size(), queries_.size(), std::exchange(is_abandoned_, false)});
+  local_entities_.clear();
+  written_ids_.clear();
+}
+
+SpeculativeWorld::LocalEntity& SpeculativeWorld::load_entity(EntityId id) const {
+  const auto [entry, is_new] = local_entities_.try_emplace(id);
+  if (is_new) {
+    reads_.push_back(id);
+    if (const Entity* entity = store_->find_entity(id)) {
+      entry->second.value = *entity;
+    }
+  }
+  return entry->second;
+}
+
+const Entity* SpeculativeWorld::find_entity(EntityId id) const {
+  const std::optional<Entity>& value = load_entity(id).value;
+  return value ? &*value : nullptr;
+}
+
+std::vector<const Entity*> SpeculativeWorld::find_nearest(WorldPosition center, std::int32_t range_cm,
+                                                          std::size_t count_max) const {
+  if (range_cm < 0) {
+    return {};
+  }
+  // Each written entity may drop out of the store's result.
+  Query& query = queries_.emplace_back(Query{{center, range_cm, std::max(count_max, count_max + written_ids_.size())}});
+  store_->collect_nearest(query.query, query.result);
+  std::vector<std::pair<std::uint64_t, EntityId>> ranks;
+  for (const NearbyEntity& entity : query.result) {
+    if (const auto local = local_entities_.find(entity.id);
+        local == local_entities_.end() || !local->second.is_written) {
+      ranks.emplace_back(compute_squared_distance(center, entity.position), entity.id);
+    }
+  }
+  for (const EntityId id : written_ids_) {
+    if (const Entity* entity = find_entity(id)) {
+      const std::uint64_t distance = compute_squared_distance(center, entity->position);
+      if (distance <= compute_squared_distance({}, {range_cm, 0})) {
+        ranks.emplace_back(distance, id);
+      }
+    }
+  }
+  std::ranges::sort(ranks);
+  ranks.resize(std::min(ranks.size(), count_max));
+  store_->prefetch_entities(std::views::values(ranks));
+  std::vector<const Entity*> entities(ranks.size());
+  std::ranges::transform(ranks, entities.begin(), [&](const auto& rank) { return find_entity(rank.second); });
+  return entities;
+}
+
+void SpeculativeWorld::write_entity(EntityId id, const std::optional<Entity>& value) {
+  LocalEntity& local = load_entity(id);
+  local.value = value;
+  if (!std::exchange(local.is_written, true)) {
+    written_ids_.push_back(id);
+  }
+}
+
+void SpeculativeWorld::put_entity(const Entity& entity) {
+  if (!is_avatar(entity.id) || find_entity(entity.id) != nullptr) {
+    writes_.push_back({.kind = WriteKind::put_entity, .entity = entity});
+    write_entity(entity.id, entity);
+  }
+}
+
+void SpeculativeWorld::remove_entity(EntityId id) {
+  if (!is_avatar(id)) {
+    writes_.push_back({.kind = WriteKind::remove_entity, .entity = {.id = id}});
+    write_entity(id, std::nullopt);
+  }
+}
+
+void SpeculativeWorld::set_timer(EntityId id, api::Tick tick) {
+  writes_.push_back({.kind = WriteKind::set_timer, .timer_tick = tick, .entity = {.id = id}});
+}
+
+void SpeculativeWorld::prefetch_writes() const {
+  store_->prefetch_entities(std::views::transform(writes_, [](const Write& write) { return write.entity.id; }));
+}
+
+bool SpeculativeWorld::try_commit(std::size_t transaction_index, RulesWorld& world, WrittenIds& written_ids) const {
+  const TransactionEnd& start = transaction_ends_[transaction_index];
+  const TransactionEnd& end = transaction_ends_[transaction_index + 1];
+  const auto get_slice = [&](const auto& log, std::size_t TransactionEnd::* count) {
+    return std::span(log).subspan(start.*count, end.*count - start.*count);
+  };
+  const auto is_written = [&](EntityId id) { return written_ids.contains(id); };
+  const auto has_other_result = [&](const Query& query) {
+    std::vector<NearbyEntity> result;
+    store_->collect_nearest(query.query, result);
+    return result != query.result;
+  };
+  if (end.is_abandoned || std::ranges::any_of(get_slice(reads_, &TransactionEnd::read_count), is_written) ||
+      std::ranges::any_of(get_slice(queries_, &TransactionEnd::query_count), has_other_result)) {
+    return false;
+  }
+  for (const Write& write : get_slice(writes_, &TransactionEnd::write_count)) {
+    if (write.kind == WriteKind::set_timer) {
+      world.set_timer(write.entity.id, write.timer_tick);
+      continue;
+    }
+    write.kind == WriteKind::put_entity ? world.put_entity(write.entity) : world.remove_entity(write.entity.id);
+    written_ids.insert(write.entity.id);
+  }
+  return true;
+}
+
+}  // namespace twinrender

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/node_hash_map.h>
+
+#include "logic/state/rules_world.h"
+
+namespace twinrender {
+
+/// The entities that the inputs so far have changed.
+using WrittenIds = absl::flat_hash_set<EntityId>;
+
+/// Runs transactions against stores that do not change meanwhile, and records their reads and writes. Each transaction
+/// sees the stores and its own writes, which is a state that a serial order could produce.
+///
+/// A transaction is valid if it would read the same after its predecessors. Its writes are then those of a serial run.
+class SpeculativeWorld final : public World {
+ public:
+  /// Discards all transactions.
+  void reset(const RulesWorld& base);
+  /// Runs call, which calls the rules with this world, as the next transaction.
+  void run_transaction(const auto& call) {
+    try {
+      call();
+    } catch (...) {
+      // Undoing a change reorders the store's records, so only a serial run gives the same snapshot.
+      is_abandoned_ = true;
+    }
+    finish_transaction();
+  }
+
+  /// Starts loading what the transactions write.
+  void prefetch_writes() const;
+  /// Applies the writes of a transaction to world and adds them to written_ids, unless it is invalid.
+  [[nodiscard]] bool try_commit(std::size_t transaction_index, RulesWorld& world, WrittenIds& written_ids) const;
+
+  [[nodiscard]] api::Tick get_tick() const override { return store_->get_tick(); }
+  [[nodiscard]] const Entity* find_entity(EntityId id) const override;
+  [[nodiscard]] std::vector<const Entity*> find_nearest(WorldPosition center, std::int32_t range_cm,
+                                                        std::size_t count_max) const override;
+  [[nodiscard]] std::vector<NearbyEntity> find_nearest_at_tick_start(WorldPosition center, std::int32_t range_cm,
+                                                                     std::size_t count_max) const override {
+    return store_->find_nearest_at_tick_start({center, range_cm, count_max});
+  }
+  void put_entity(const Entity& entity) override;
+  void remove_entity(EntityId id) override;
+  void set_timer(EntityId id, api::Tick tick) override;
+
+ private:
+  enum class WriteKind : std::uint8_t { put_entity, remove_entity, set_timer };
+
+  struct Write {
+    WriteKind kind{};
+    Tick timer_tick = 0;
+    Entity entity;  ///< Only put_entity has more than the id.
+  };
+
+  /// A query of the store, and its result there.
+  struct Query {
+    NearestQuery query;
+    std::vector<NearbyEntity> result;
+  };
+
+  /// Where a transaction ends in each of the logs.
+  struct TransactionEnd {
+    std::size_t read_count = 0;
+    std::size_t write_count = 0;
+    std::size_t query_count = 0;
+    bool is_abandoned = false;
+  };
+
+  struct LocalEntity {
+    std::optional<Entity> value;
+    bool is_written = false;
+  };
+
+  /// Returns the transaction's copy of an entity, and records the read at the first call.
+  [[nodiscard]] LocalEntity& load_entity(EntityId id) const;
+  void write_entity(EntityId id, const std::optional<Entity>& value);
+  void finish_transaction();
+
+  const EntityStore* store_ = nullptr;
+  mutable std::vector<EntityId> reads_;
+  std::vector<Write> writes_;
+  mutable std::vector<Query> queries_;
+  std::vector<TransactionEnd> transaction_ends_;
+
+  // Of the current transaction.
+
+  /// As in the store, a pointer to an entity shows a later put_entity(), although the rules must not rely on that.
+  mutable absl::node_hash_map<EntityId, LocalEntity> local_entities_;
+  std::vector<EntityId> written_ids_;
+  bool is_abandoned_ = false;
+};
+
+}  // namespace twinrender

@@ -1,0 +1,44 @@
+#include "logic/apply_time_limit.h"
+
+#include "logic/load_controller.h"
+
+namespace twinrender {
+namespace {
+
+/// Inputs progress even while timers fill the ticks.
+constexpr double tick_ratio_min = 0.1;
+/// Factors per tick. They balance where one seal in 30 is late.
+constexpr double ratio_decrease = 0.95;
+constexpr double ratio_increase = 1.0017;
+/// Without a queue, the limit returns to its maximum within 2 s.
+constexpr double unused_ratio_increase = 1.02;
+/// A member that applies entries more slowly than they arrive falls behind by more than this.
+constexpr Duration excess_delay_max = 5 * tick_period / 2;
+constexpr Duration base_delay_increase = 20us;
+/// Until inputs have been measured. They take less than the election timeout unless each needs 400 us.
+constexpr std::size_t initial_input_count_max = 256;
+
+}  // namespace
+
+void ApplyTimeLimit::add_sample(const SealSample& sample) {
+  input_time_ = sample.input_time;
+  const Duration delay = sample.get_member_delay();
+  base_delay_ = std::min(delay, base_delay_ + base_delay_increase);
+  // A delay while few inputs wait has another cause.
+  if (sample.queued_input_count < get_input_count_max() / 2) {
+    tick_ratio_ *= unused_ratio_increase;
+  } else {
+    const bool is_late = sample.seal_delay >= tick_period / 2 || delay > base_delay_ + excess_delay_max;
+    tick_ratio_ *= is_late ? ratio_decrease : ratio_increase;
+  }
+  tick_ratio_ = std::clamp(tick_ratio_, tick_ratio_min, tick_ratio_max);
+}
+
+std::size_t ApplyTimeLimit::get_input_count_max() const {
+  if (!input_time_) {
+    return initial_input_count_max;
+  }
+  return std::max<std::size_t>(static_cast<std::size_t>(tick_ratio_ * tick_period / std::max(*input_time_, 1ns)), 1);
+}
+
+}  // namespace twinrender

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/time.h"
+
+namespace twinrender {
+
+struct SealSample;
+
+/// Bounds the inputs of an entry by the time that they take to apply, so that ticks continue however expensive the
+/// rules are. The time is at most 80% of a tick. It falls while the leader's other work or slower members need more.
+class ApplyTimeLimit {
+ public:
+  void add_sample(const SealSample& sample);
+  /// At least 1.
+  [[nodiscard]] std::size_t get_input_count_max() const;
+
+ private:
+  static constexpr double tick_ratio_max = 0.8;
+
+  double tick_ratio_ = tick_ratio_max;
+  std::optional<Duration> input_time_;
+  /// Follows the least delay of the members, which their distance causes.
+  Duration base_delay_{};
+};
+
+}  // namespace twinrender
