@@ -3,13 +3,15 @@
 #include "cli/config_option.h"
 #include "cli/video_settings.h"
 #include "daemon/cluster_admin.h"
+#include "daemon/keys.h"
+#include "gateway/dtls_certificate.h"
 #include "runtime/address_text.h"
 #include "video/scaled_game.h"
 
 namespace twinrender {
 namespace {
 
-void print_client_settings(const ClusterConfig& config, const Game& game) {
+void print_client_settings(const ClusterConfig& config, const Game& game, bool is_for_browser) {
   const auto [codec_name, frame_scale] = get_common_video_settings(config, game);
   const GameProfile profile = scale_game(game, frame_scale)->get_profile();
   auto sites = nlohmann::ordered_json::array();
@@ -30,21 +32,30 @@ void print_client_settings(const ClusterConfig& config, const Game& game) {
     throw std::runtime_error("the address of no edge resolves");
   }
   const FrameFormat& format = profile.frame_format;
-  const nlohmann::ordered_json settings{
+  nlohmann::ordered_json settings{
       // A string, since many JSON parsers round integers above 2^53.
       {"compatibility_id", std::to_string(profile.compatibility_id)},
       {"frame_format", {{"width", format.width}, {"height", format.height}, {"has_alpha", format.has_alpha}}},
       {"codec", codec_name},
       {"sites", sites}};
+  if (is_for_browser) {
+    for (const TokenKey& key : load_token_keys(config.keys_directory)) {
+      settings["certificate_fingerprints"][std::to_string(key.id)] = DtlsCertificate(key).compute_fingerprint();
+    }
+  }
   fmt::print("{}\n", settings.dump(2));
 }
 
 }  // namespace
 
 void add_client_settings_command(CLI::App& app, CommandContext& context) {
-  set_config_callback(
-      *app.add_subcommand("client-settings", "Print the game's profile and the sites that a client needs, as JSON"),
-      [&context](const ClusterConfig& config) { print_client_settings(config, context.game); });
+  CLI::App& command =
+      *app.add_subcommand("client-settings", "Print the game's profile and the sites that a client needs, as JSON");
+  const CLI::Option* browser =
+      command.add_flag("--browser")->description("Add the edges' certificate fingerprints; needs token_keys.toml");
+  set_config_callback(command, [&context, browser](const ClusterConfig& config) {
+    print_client_settings(config, context.game, browser->as<bool>());
+  });
 }
 
 }  // namespace twinrender

@@ -122,6 +122,7 @@ class ConfigReader {
     assign_if_present(edge.drain_sessions_per_s, reader.find_real("drain_sessions_per_s", 0.001, 1e6));
     assign_if_present(edge.drain_timeout_s, reader.find_real("drain_timeout_s", 0, 86'400));
     assign_if_present(edge.egress_mbit_per_s, reader.find_real("egress_mbit_per_s", 0, 1e6));
+    assign_if_present(edge.max_browser_connections, reader.find_integer("max_browser_connections", 0, 8192));
     assign_if_present(edge.backhaul_ms, reader.find_real("backhaul_ms", 0, 10'000));
     check_emulation(reader, "backhaul_ms", edge.backhaul_ms > 0);
     return edge;

@@ -50,6 +50,8 @@ struct EdgeConfig : NodeConfig {
   double backhaul_ms = 0;
   /// The bandwidth toward the clients. 0 selects the network interface's speed.
   double egress_mbit_per_s = 0;
+  /// 0 refuses browsers.
+  std::size_t max_browser_connections = 1024;
 };
 
 struct ClusterConfig {

@@ -60,6 +60,7 @@ toml::table make_edge_table(const EdgeConfig& edge, const std::filesystem::path&
                     {"udp_offload", edge.udp.is_offload_enabled},
                     {"drain_sessions_per_s", edge.drain_sessions_per_s},
                     {"drain_timeout_s", edge.drain_timeout_s},
+                    {"max_browser_connections", to_integer(edge.max_browser_connections)},
                     {"backhaul_ms", edge.backhaul_ms},
                     {"egress_mbit_per_s", edge.egress_mbit_per_s}};
   toml::array feed_node_ids;

@@ -17,6 +17,7 @@
 #include "daemon/process_resources.h"
 #include "daemon/status_json.h"
 #include "daemon/worker_loop.h"
+#include "gateway/gateway_thread.h"
 #include "protocol/errors.h"
 #include "runtime/heap.h"
 #include "runtime/system_random.h"
@@ -57,10 +58,18 @@ EdgeSettings make_settings(const ClusterConfig& cluster, const EdgeConfig& confi
   return settings;
 }
 
-std::deque<WorkerLoop> open_workers(const EdgeConfig& config, const NodeHooks& hooks) {
+/// Also starts gateway, which shares the workers' port, unless the edge refuses browsers.
+std::deque<WorkerLoop> open_workers(const EdgeConfig& config, const NodeHooks& hooks,
+                                    const std::vector<TokenKey>& token_keys, std::optional<GatewayThread>& gateway) {
   std::deque<WorkerLoop> workers;
-  std::vector<std::unique_ptr<UdpSocket>> sockets =
-      UdpSocket::open_group(resolve_own_address(config.get_bind_address()), config.settings.worker_count, config.udp);
+  const bool has_gateway = config.max_browser_connections > 0;
+  std::vector<std::unique_ptr<UdpSocket>> sockets = UdpSocket::open_group(
+      resolve_own_address(config.get_bind_address()), config.settings.worker_count, config.udp, has_gateway);
+  if (has_gateway) {
+    raise_descriptor_limit();
+    gateway.emplace(std::move(sockets.back()), config.max_browser_connections, token_keys);
+    sockets.pop_back();
+  }
   for (std::size_t index = 0; index < config.settings.worker_count; ++index) {
     workers.emplace_back(index, std::move(sockets[index]), std::exchange(sockets.back(), nullptr),
                          hooks.should_drop_datagram);
@@ -92,7 +101,7 @@ class EdgeDaemon {
         log_(json{{"site_id", settings_.site.id}}),
         hooks_(extension({cluster, &config, local_node_, log_})),
         signals_(local_node_.io_context),
-        workers_(open_workers(config, hooks_)),
+        workers_(open_workers(config, hooks_, settings_.token_keys, gateway_)),
         feed_network_(local_node_, log_),
         node_(Clock::now(), settings_, *game, get_senders(workers_), feed_network_, random_),
         report_time_(Clock::now() + report_interval),
@@ -249,7 +258,11 @@ class EdgeDaemon {
 
   void reload_keys() {
     const std::scoped_lock lock(key_reload_mutex_);
-    call_on_event_loop(local_node_, [this, keys = load_token_keys(cluster_.keys_directory)] { set_token_keys(keys); });
+    const std::vector<TokenKey> keys = load_token_keys(cluster_.keys_directory);
+    if (gateway_) {
+      gateway_->set_token_keys(keys);
+    }
+    call_on_event_loop(local_node_, [this, keys] { set_token_keys(keys); });
     reload_certificates(local_node_, cluster_.keys_directory, edge_role, log_);
   }
 
@@ -258,6 +271,9 @@ class EdgeDaemon {
     status.cpu_seconds = get_cpu_seconds();
     for (const WorkerLoop& worker : workers_) {
       status.dropped_datagram_count += worker.count_dropped_datagrams();
+    }
+    if (gateway_) {
+      status.gateway = gateway_->get_statistics();
     }
     recorder_.complete_status(status);
     return status;
@@ -291,9 +307,10 @@ class EdgeDaemon {
   std::string stream_format_;
   EdgeRecorder recorder_;
   HostMonitor host_monitor_;
-  // The tasks of log_ use the next two members until its destructor returns.
+  // The tasks of log_ use the next three members until its destructor returns.
   std::mutex key_reload_mutex_;  ///< Keeps a concurrent reload from installing an older file last.
   LocalNode local_node_;
+  std::optional<GatewayThread> gateway_;
   EventLog log_;
   NodeHooks hooks_;
   NodeSignals signals_;

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "edge/edge_node.h"
+#include "gateway/gateway_statistics.h"
 #include "logic/logic_node.h"
 
 namespace twinrender {
@@ -75,6 +76,7 @@ struct EdgeStatus {
   double utilization = 0;
   NodeConditions conditions;
   EdgeStatistics statistics;
+  GatewayStatistics gateway;
   std::uint64_t dropped_datagram_count = 0;  ///< By the UDP sockets, in either direction.
   std::vector<NodeId> connected_feed_node_ids;
   /// That of most feed nodes at the edge's start, or 0 before their answers.

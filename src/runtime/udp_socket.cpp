@@ -233,7 +233,7 @@ void UdpSocket::bind_to(const Address& address) {
 
 // The sockets do not use UDP_GRO: it would merge a sender's datagrams for different workers before they are steered.
 std::vector<std::unique_ptr<UdpSocket>> UdpSocket::open_group(const Address& bind_address, std::size_t worker_count,
-                                                              UdpOptions options) {
+                                                              UdpOptions options, bool has_gateway) {
   std::vector<std::unique_ptr<UdpSocket>> sockets;
   const auto add_socket = [&] {
     const int family = to_socket_address(bind_address).generic.sa_family;
@@ -255,14 +255,20 @@ std::vector<std::unique_ptr<UdpSocket>> UdpSocket::open_group(const Address& bin
   UdpSocket* first = add_socket();
   first->bind_to(bind_address);
   set_option(first->get_descriptor(), SOL_SOCKET, SO_REUSEPORT, 1);
-  while (sockets.size() <= worker_count) {
+  while (sockets.size() <= worker_count + (has_gateway ? 1 : 0)) {
     UdpSocket* next = add_socket();
     set_option(next->get_descriptor(), SOL_SOCKET, SO_REUSEPORT, 1);
     next->bind_to(first->get_local_address());
   }
-  set_option(sockets.back()->get_descriptor(), SOL_SOCKET, SO_RCVBUF, handshake_buffer_size);
+  set_option(sockets[worker_count]->get_descriptor(), SOL_SOCKET, SO_RCVBUF, handshake_buffer_size);
   // The program returns an index in the order of binding. A load beyond the datagram's end returns 0.
-  std::array<sock_filter, 7> program{{
+  std::array<sock_filter, 12> program{{
+      // A STUN binding request, or a DTLS record of content type 20 to 23 (RFC 7983).
+      BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, 0x0001, 2, 0),
+      BPF_STMT(BPF_ALU | BPF_AND | BPF_K, 0xfcff),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, 0x14fe, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, static_cast<std::uint32_t>(worker_count + 1)),
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<std::uint32_t>(DatagramType::handshake_request), 0, 1),
       BPF_STMT(BPF_RET | BPF_K, static_cast<std::uint32_t>(worker_count)),
@@ -271,7 +277,9 @@ std::vector<std::unique_ptr<UdpSocket>> UdpSocket::open_group(const Address& bin
       BPF_STMT(BPF_RET | BPF_A, 0),
       BPF_STMT(BPF_RET | BPF_K, 0),
   }};
-  set_option(first->get_descriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, sock_fprog{program.size(), program.data()});
+  const std::span instructions = std::span(program).subspan(has_gateway ? 0 : 5);
+  set_option(first->get_descriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF,
+             sock_fprog{static_cast<std::uint16_t>(instructions.size()), instructions.data()});
   return sockets;
 }
 

@@ -50,10 +50,12 @@ class UdpSocket final : public DatagramSender {
   /// Opens worker_count + 1 sockets on one address. The last one receives the handshake requests, so that a flood of
   /// them displaces no other datagram. Any other goes to the worker that its byte at worker_index_offset names, or to
   /// worker 0 if there is no such worker. On a wildcard address, each socket replies from the local address that the
-  /// peer sent to. Throws like the constructor.
+  /// peer sent to. With has_gateway, one more socket follows, which receives STUN and DTLS. Throws like the
+  /// constructor.
   [[nodiscard]] static std::vector<std::unique_ptr<UdpSocket>> open_group(const Address& bind_address,
                                                                           std::size_t worker_count,
-                                                                          UdpOptions options = {});
+                                                                          UdpOptions options = {},
+                                                                          bool has_gateway = false);
 
   /// Queues the datagrams until flush(), or until the queue is full.
   void send_segments(const Address& destination, ByteView data, std::size_t segment_size) override;

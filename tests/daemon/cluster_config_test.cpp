@@ -90,10 +90,10 @@ auto get_fields(const EdgeConfig& edge) {
   const EdgeSettings& settings = edge.settings;
   return std::tie(edge.address, edge.bind_address, edge.admin_address, edge.realtime_priority, edge.feed_node_ids,
                   edge.udp.is_offload_enabled, edge.load_log_path, edge.drain_sessions_per_s, edge.drain_timeout_s,
-                  edge.backhaul_ms, edge.egress_mbit_per_s, settings.site, settings.max_sessions, settings.worker_count,
-                  settings.poll_interval, settings.utilization_max, settings.spare_renderer_count,
-                  settings.is_admission_enabled, settings.codec_name, settings.render_extra_cost,
-                  settings.render_serial_cost, settings.defect);
+                  edge.backhaul_ms, edge.egress_mbit_per_s, edge.max_browser_connections, settings.site,
+                  settings.max_sessions, settings.worker_count, settings.poll_interval, settings.utilization_max,
+                  settings.spare_renderer_count, settings.is_admission_enabled, settings.codec_name,
+                  settings.render_extra_cost, settings.render_serial_cost, settings.defect);
 }
 
 TEST_F(ClusterConfigTest, writing_preserves_every_value) {

@@ -136,11 +136,10 @@ TEST(UdpSocket, ipv6_carries_datagrams) {
   EXPECT_EQ(receive_datagrams(ipv4, 1, source), std::vector<Bytes>(1, Bytes{2}));
 }
 
-TEST(UdpGroup, steers_by_worker_index_and_separates_handshake_requests) {
-  const auto group = UdpSocket::open_group(get_loopback_address(), 3, {true});
-  UdpSocket sender(get_loopback_address());
-  const std::vector<std::vector<Bytes>> expected{
-      {{9}, {9, 0}, {9, 3}, {9, 4}, {9, 255}}, {{9, 1}}, {{9, 2, 7}}, {{1, 0}, {1, 2}}};
+/// expected has the sorted datagrams of each socket of group.
+void expect_steering(const std::vector<std::unique_ptr<UdpSocket>>& group, UdpSocket& sender,
+                     const std::vector<std::vector<Bytes>>& expected) {
+  ASSERT_EQ(group.size(), expected.size());
   for (std::size_t index = 0; index < group.size(); ++index) {
     for (const Bytes& datagram : expected[index]) {
       sender.send_datagram(group[0]->get_local_address(), datagram);
@@ -148,6 +147,20 @@ TEST(UdpGroup, steers_by_worker_index_and_separates_handshake_requests) {
     sender.flush();
     EXPECT_EQ(receive_datagrams(*group[index], expected[index].size(), sender.get_local_address()), expected[index]);
   }
+}
+
+TEST(UdpGroup, steers_by_worker_index_and_separates_handshake_requests) {
+  const auto group = UdpSocket::open_group(get_loopback_address(), 3, {true});
+  UdpSocket sender(get_loopback_address());
+  const std::vector<std::vector<Bytes>> expected{
+      {{9}, {9, 0}, {9, 3}, {9, 4}, {9, 255}}, {{9, 1}}, {{9, 2, 7}}, {{1, 0}, {1, 2}}};
+  expect_steering(group, sender, expected);
+}
+
+TEST(UdpGroup, steers_stun_and_dtls_to_the_gateway) {
+  UdpSocket sender(get_loopback_address());
+  expect_steering(UdpSocket::open_group(get_loopback_address(), 1, {}, true), sender,
+                  {{{0, 0}, {3, 1}, {19, 0xfe}, {23, 0}, {24, 0xfe}}, {{1, 0}}, {{0, 1}, {20, 0xfe}, {23, 0xfe}}});
 }
 
 TEST(UdpGroup, a_closed_port_of_one_peer_costs_the_others_no_datagram) {

@@ -1,0 +1,1 @@
+twinrender_add_module(gateway twinrender_runtime PkgConfig::isal absl::strings)

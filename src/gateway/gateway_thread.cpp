@@ -1,0 +1,184 @@
+#include "gateway/gateway_thread.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <unistd.h>
+
+#include <mutex>
+#include <thread>
+
+#include "gateway/gateway.h"
+#include "runtime/address_text.h"
+#include "runtime/system_random.h"
+
+namespace twinrender {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+/// One socket's share of an iteration.
+constexpr std::size_t message_count_max = 128;
+
+/// Returns the loopback address that reaches a socket bound to address, with port 0.
+Address get_loopback_address(const Address& address) {
+  const bool is_wildcard = address.ip == get_wildcard_address(address).ip;
+  return parse_numeric_address(is_ipv4(address) || is_wildcard ? "127.0.0.1:0" : "[::1]:0");
+}
+
+/// An epoll instance. A descriptor leaves it by being closed.
+class Poller {
+ public:
+  Poller() {
+    check_result(descriptor_);
+    add_descriptor(check_result(interrupt_descriptor_), this);
+  }
+  Poller(const Poller&) = delete;
+  Poller& operator=(const Poller&) = delete;
+  ~Poller() {
+    close(interrupt_descriptor_);
+    close(descriptor_);
+  }
+
+  void add_descriptor(int descriptor, void* owner) const {
+    epoll_event event{EPOLLIN, {owner}};
+    check_result(epoll_ctl(descriptor_, EPOLL_CTL_ADD, descriptor, &event));
+  }
+
+  /// A timeout_ms of -1 is infinite.
+  std::span<const epoll_event> wait_for_events(int timeout_ms) {
+    return std::span(events_).first(std::max(epoll_wait(descriptor_, events_.data(), events_.size(), timeout_ms), 0));
+  }
+
+  /// Ends this wait and every later one, with an event whose owner is the poller.
+  void interrupt_waits() const { eventfd_write(interrupt_descriptor_, 1); }
+
+ private:
+  static int check_result(int result) {
+    if (result < 0) {
+      throw std::system_error(errno, std::generic_category(), "cannot poll the gateway's sockets");
+    }
+    return result;
+  }
+
+  int descriptor_ = epoll_create1(EPOLL_CLOEXEC);
+  int interrupt_descriptor_ = eventfd(0, EFD_CLOEXEC);
+  std::array<epoll_event, 64> events_{};
+};
+
+/// Only this machine can reach it.
+struct LoopbackPath final : EdgePath {
+  LoopbackPath(const Address& browser_address, const Address& edge_address)
+      : browser(browser_address), edge(edge_address), socket(get_loopback_address(edge), {false}) {}
+
+  void send_to_edge(ByteView datagram) override {
+    socket.send_datagram(edge, datagram);
+    socket.flush();
+  }
+
+  Address browser;
+  Address edge;
+  UdpSocket socket;
+};
+
+}  // namespace
+
+class GatewayThread::Implementation final : private GatewayNetwork {
+ public:
+  Implementation(std::unique_ptr<UdpSocket> socket, std::size_t connection_count_max, std::vector<TokenKey> keys)
+      : gateway(connection_count_max, *this, random_),
+        socket_(std::move(socket)),
+        edge_address_(socket_->get_local_address()) {
+    if (edge_address_.ip == get_wildcard_address(edge_address_).ip) {
+      edge_address_.ip = get_loopback_address(edge_address_).ip;
+    }
+    gateway.set_token_keys(std::move(keys));
+    poller_.add_descriptor(socket_->get_descriptor(), socket_.get());
+    thread_ = std::jthread([this](const std::stop_token& stop_token) { run_loop(stop_token); });
+  }
+
+  std::mutex mutex;  ///< Guards gateway.
+  Gateway gateway;
+
+ private:
+  void run_loop(const std::stop_token& stop_token) {
+    const std::stop_callback interrupt(stop_token, [this] { poller_.interrupt_waits(); });
+    TimePoint timer_deadline = distant_past;
+    for (int timeout_ms = -1; !stop_token.stop_requested();) {
+      const std::span<const epoll_event> events = poller_.wait_for_events(timeout_ms);
+      const std::scoped_lock lock(mutex);
+      const TimePoint now = Clock::now();
+      handle_events(now, events);
+      if (now >= timer_deadline) {
+        timer_deadline = now + Gateway::timer_interval;
+        gateway.handle_timeout(now);
+      }
+      socket_->flush();
+      timeout_ms = gateway.get_statistics().connection_count > 0 ? Gateway::timer_interval / 1ms : -1;
+    }
+  }
+
+  /// The browsers' datagrams come last, since they may close a path that events names.
+  void handle_events(TimePoint now, std::span<const epoll_event> events) {
+    std::uint32_t socket_events = 0;
+    for (const epoll_event& event : events) {
+      if (event.data.ptr == socket_.get()) {
+        socket_events = event.events;
+      } else if (event.data.ptr != &poller_) {
+        auto& path = *static_cast<LoopbackPath*>(event.data.ptr);
+        const auto relay_datagram = [&](const Address& source, MutableByteView datagram) {
+          if (source == edge_address_) {
+            gateway.handle_edge_datagram(now, path.browser, datagram);
+          }
+        };
+        path.socket.receive(relay_datagram, message_count_max);
+      }
+    }
+    socket_->flush();
+    if ((socket_events & EPOLLERR) != 0) {
+      socket_->wait_for_datagram({});
+    }
+    if (socket_events != 0) {
+      socket_->receive([&](const Address& source,
+                           MutableByteView datagram) { gateway.handle_browser_datagram(now, source, datagram); },
+                       message_count_max);
+    }
+  }
+
+  void send_to_browser(const Address& browser, ByteView datagram) override {
+    socket_->send_datagram(browser, datagram);
+  }
+
+  std::unique_ptr<EdgePath> open_path(const Address& browser) override {
+    try {
+      auto path = std::make_unique<LoopbackPath>(browser, edge_address_);
+      poller_.add_descriptor(path->socket.get_descriptor(), path.get());
+      return path;
+    } catch (const std::system_error&) {
+      return nullptr;
+    }
+  }
+
+  SystemRandom random_;
+  std::unique_ptr<UdpSocket> socket_;
+  Address edge_address_;
+  Poller poller_;
+  std::jthread thread_;
+};
+
+GatewayThread::GatewayThread(std::unique_ptr<UdpSocket> socket, std::size_t connection_count_max,
+                             std::vector<TokenKey> keys)
+    : implementation_(std::make_unique<Implementation>(std::move(socket), connection_count_max, std::move(keys))) {}
+
+GatewayThread::~GatewayThread() = default;
+
+void GatewayThread::set_token_keys(std::vector<TokenKey> keys) {
+  const std::scoped_lock lock(implementation_->mutex);
+  implementation_->gateway.set_token_keys(std::move(keys));
+}
+
+GatewayStatistics GatewayThread::get_statistics() const {
+  const std::scoped_lock lock(implementation_->mutex);
+  return implementation_->gateway.get_statistics();
+}
+
+}  // namespace twinrender

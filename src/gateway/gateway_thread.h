@@ -1,0 +1,27 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "gateway/gateway_statistics.h"
+#include "protocol/token.h"
+#include "runtime/udp_socket.h"
+
+namespace twinrender {
+
+/// Runs a Gateway on a thread of its own, until the destructor. Any thread may call the methods.
+class GatewayThread {
+ public:
+  /// socket is the gateway's one of UdpSocket::open_group(). The edge is the rest of that group.
+  GatewayThread(std::unique_ptr<UdpSocket> socket, std::size_t connection_count_max, std::vector<TokenKey> keys);
+  ~GatewayThread();
+
+  void set_token_keys(std::vector<TokenKey> keys);
+  [[nodiscard]] GatewayStatistics get_statistics() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace twinrender

@@ -1,0 +1,1 @@
+twinrender_add_test(gateway twinrender_gateway)

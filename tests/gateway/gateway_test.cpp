@@ -1,0 +1,160 @@
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "gateway/gateway_fixture.h"
+#include "protocol/datagram.h"
+
+namespace twinrender {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+struct GatewayTest : testing::Test, GatewayFixture {
+  std::unique_ptr<TestBrowser> connect_browser(std::uint16_t port, const IceCredentials& credentials) {
+    EXPECT_TRUE(check_connectivity(port, credentials));
+    auto browser = std::make_unique<TestBrowser>(*this, port);
+    browser->complete_handshake();
+    return browser;
+  }
+
+  void send_frame(std::uint16_t port) {
+    gateway.handle_edge_datagram(now, {.port = port}, Bytes(1200, static_cast<std::uint8_t>(DatagramType::downlink)));
+  }
+};
+
+TEST_F(GatewayTest, relays_both_ways_within_the_documented_size) {
+  const auto browser = connect_browser(1, issue_ice_credentials(1));
+  browser->dtls.send_record(browser->peer->encode_data(100, Bytes{1, 2}));
+  browser->dtls.send_record(browser->peer->encode_sack(1, 100));
+  EXPECT_THAT(relayed_datagrams[1], ElementsAre(Bytes{1, 2}));
+  send_frame(1);
+  EXPECT_THAT(downlinks[1], ElementsAre(SizeIs(1289)));
+  const Bytes packet = browser->receive_packets().at(0);
+  EXPECT_EQ(Bytes(packet.end() - 1200, packet.end()), Bytes(1200, 4));
+}
+
+TEST_F(GatewayTest, keeps_no_state_for_a_sender_without_credentials) {
+  IceCredentials wrong_password = issue_ice_credentials(1);
+  wrong_password.password = issue_ice_credentials(2).password;
+  EXPECT_FALSE(check_connectivity(1, wrong_password));
+  EXPECT_FALSE(check_connectivity(1, create_ice_credentials(issue_credentials({1, {2}}, 1, 1), random)));
+  const TestBrowser browser(*this, 1);
+  EXPECT_THAT(downlinks[1], IsEmpty());
+  EXPECT_EQ(gateway.get_statistics().opened_count, 0);
+  EXPECT_EQ(gateway.get_statistics().rejected_datagram_count, 3);
+}
+
+TEST_F(GatewayTest, sends_at_most_three_times_its_bytes_to_an_address_that_does_not_answer) {
+  const IceCredentials credentials = issue_ice_credentials(1);
+  check_connectivity(1, credentials);
+  const TestBrowser browser(*this, 1);
+  // OpenSSL's retransmission timer reads the system's clock. It expires at least three times.
+  for (int step = 0; step < 80; ++step) {
+    std::this_thread::sleep_for(10ms);
+    gateway.handle_timeout(now);
+  }
+  const std::size_t received_size = encode_binding_request(credentials).size() + browser.sent_datagrams.at(0).size();
+  EXPECT_THAT(gateway.get_statistics().sent_byte_count,
+              testing::AllOf(testing::Gt(2 * received_size), testing::Le(3 * received_size)));
+}
+
+TEST_F(GatewayTest, gives_each_address_its_own_path_to_the_edge) {
+  const IceCredentials credentials = issue_ice_credentials(1);
+  const auto browser = connect_browser(1, credentials);
+  browser->port = 2;
+  browser->dtls.send_record(browser->peer->encode_data(100, Bytes{1}));
+  ASSERT_TRUE(check_connectivity(2, credentials));
+  browser->dtls.send_record(browser->peer->encode_data(101, Bytes{2}));
+  EXPECT_THAT(relayed_datagrams[1], IsEmpty());
+  EXPECT_THAT(relayed_datagrams[2], ElementsAre(Bytes{2}));
+  // The edge has not validated the new address yet.
+  send_frame(1);
+  EXPECT_THAT(downlinks[1], SizeIs(1));
+  EXPECT_THAT(downlinks[2], IsEmpty());
+}
+
+TEST_F(GatewayTest, keeps_the_current_address_through_replayed_checks_and_forged_datagrams) {
+  const IceCredentials credentials = issue_ice_credentials(1);
+  const auto browser = connect_browser(1, credentials);
+  for (std::uint16_t port = 2; port < 20; ++port) {
+    check_connectivity(port, credentials);
+    for (Bytes datagram : browser->sent_datagrams) {
+      datagram.back() ^= 1U;
+      gateway.handle_browser_datagram(now, {.port = port}, datagram);
+    }
+  }
+  EXPECT_FALSE(check_connectivity(1, issue_ice_credentials(2)));
+  browser->dtls.send_record(browser->peer->encode_data(100, Bytes{1}));
+  EXPECT_THAT(relayed_datagrams[1], SizeIs(1));
+}
+
+TEST_F(GatewayTest, limits_the_connections_of_one_session) {
+  for (std::uint16_t port = 1; port <= 6; ++port) {
+    EXPECT_EQ(check_connectivity(port, issue_ice_credentials(1)), port <= 4);
+  }
+  now += Gateway::eviction_delay;
+  EXPECT_TRUE(check_connectivity(7, issue_ice_credentials(1)));
+  EXPECT_EQ(gateway.get_statistics().connection_count, 4);
+  EXPECT_EQ(gateway.get_statistics().refused_count, 2);
+}
+
+TEST_F(GatewayTest, evicts_only_a_connection_without_a_stream_when_it_is_full) {
+  std::vector<std::unique_ptr<TestBrowser>> browsers;
+  for (std::uint16_t port = 1; port <= 8; ++port) {
+    browsers.push_back(connect_browser(port, issue_ice_credentials(port)));
+  }
+  now += Gateway::eviction_delay;
+  for (std::uint16_t port = 1; port <= 7; ++port) {
+    send_frame(port);
+  }
+  EXPECT_TRUE(check_connectivity(9, issue_ice_credentials(9)));
+  EXPECT_FALSE(check_connectivity(10, issue_ice_credentials(10)));
+  for (const auto& browser : browsers) {
+    send_frame(browser->port);
+    EXPECT_THAT(browser->receive_packets(), SizeIs(browser->port <= 7 ? 2 : 0));
+  }
+}
+
+TEST(Gateway, limits_the_rate_of_handshakes) {
+  GatewayFixture fixture(1000);
+  for (std::uint16_t port = 1; port <= 200; ++port) {
+    fixture.now += port == 100 ? 20ms : 0ms;
+    fixture.check_connectivity(port, fixture.issue_ice_credentials(port));
+  }
+  EXPECT_EQ(fixture.gateway.get_statistics().opened_count, 32 + 10);
+}
+
+TEST_F(GatewayTest, closes_unfinished_idle_and_aborted_connections) {
+  check_connectivity(1, issue_ice_credentials(1));
+  const auto idle = connect_browser(2, issue_ice_credentials(2));
+  const auto aborted = connect_browser(3, issue_ice_credentials(3));
+  aborted->dtls.send_record(aborted->peer->encode_packet(6, 0, {}));
+  const TimePoint start_time = now;
+  for (const auto& [delay, count] : {std::pair{0s, 2}, {5s, 1}, {14s, 1}, {15s, 0}}) {
+    gateway.handle_timeout(start_time + delay);
+    EXPECT_EQ(gateway.get_statistics().connection_count, count);
+  }
+}
+
+TEST_F(GatewayTest, keeps_a_connection_of_a_deleted_key_and_opens_no_other) {
+  const IceCredentials credentials = issue_ice_credentials(1);
+  const auto browser = connect_browser(1, credentials);
+  gateway.set_token_keys({{2, {2}}});
+  EXPECT_TRUE(check_connectivity(1, credentials));
+  browser->dtls.send_record(browser->peer->encode_data(100, Bytes{1}));
+  EXPECT_THAT(relayed_datagrams[1], SizeIs(1));
+  EXPECT_FALSE(check_connectivity(2, issue_ice_credentials(1)));
+}
+
+// Running clients keep their fingerprints through an upgrade of the edges.
+TEST(DtlsCertificate, is_a_fixed_function_of_the_token_key) {
+  EXPECT_EQ(DtlsCertificate({1, {1}}).compute_fingerprint(),
+            "31:F0:01:97:34:46:B0:A1:67:4C:50:63:92:81:81:8D:A2:B1:08:0B:BA:08:7B:BF:A7:03:79:24:77:D4:C1:12");
+  EXPECT_NE(DtlsCertificate({1, {2}}).compute_fingerprint(), DtlsCertificate({1, {1}}).compute_fingerprint());
+}
+
+}  // namespace
+}  // namespace twinrender
