@@ -94,7 +94,7 @@ void SimulatedDisk::execute_operation(const DiskOperation& operation) {
                           Bytes& data = files_[append.name];
                           data.insert(data.end(), append.data.begin(), append.data.end());
                         },
-                        [&](const ReplaceFile& replace) { files_[replace.name] = *replace.data; },
+                        [&](const ReplaceFile& replace) { files_[replace.name] = replace.data.copy_bytes(); },
                         [&](const RemoveFile& remove) { files_.erase(remove.name); },
                         [&](const TruncateFile& truncate) {
                           Bytes& data = files_.at(truncate.name);

@@ -1,6 +1,4 @@
 // The commands backup and restore.
-#include <absl/cleanup/cleanup.h>
-
 #include <future>
 
 #include "cli/config_option.h"
@@ -20,6 +18,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration keepalive_interval = 500ms;
+constexpr std::size_t file_piece_size = 8U << 20U;
 
 void check_new_file(const fs::path& path) {
   if (fs::exists(fs::symlink_status(path))) {
@@ -66,66 +65,111 @@ fs::path choose_replaced_path(const fs::path& backup_path, Tick tick) {
   return path;
 }
 
-/// The file appears only when it is complete and durable, and only its owner can read it.
-void write_backup_file(const fs::path& path, ByteView contents, bool should_replace) {
-  const fs::path temporary_path = fmt::format("{}.{:08x}.tmp", path.string(), SystemRandom().draw<std::uint32_t>());
-  const Descriptor file(temporary_path, O_WRONLY | O_CREAT | O_EXCL, 0600);
-  const absl::Cleanup remove_temporary_file = [&] { unlink(temporary_path.c_str()); };
-  file.write_contents({reinterpret_cast<const char*>(contents.data()), contents.size()});
-  if (should_replace) {
-    fs::rename(temporary_path, path);
-  } else {
-    rename_without_replacing(temporary_path, path);
-  }
-  Descriptor(fs::absolute(path).parent_path(), O_RDONLY).sync_to_disk();
-}
+/// Verifies and writes a backup in pieces. The file appears only when it is complete and durable, and only its owner
+/// can read it.
+class BackupFileWriter {
+ public:
+  explicit BackupFileWriter(const fs::path& path)
+      : path_(path),
+        temporary_path_(fmt::format("{}.{:08x}.tmp", path.string(), SystemRandom().draw<std::uint32_t>())),
+        file_(temporary_path_, O_WRONLY | O_CREAT | O_EXCL, 0600) {}
+  BackupFileWriter(const BackupFileWriter&) = delete;
+  BackupFileWriter& operator=(const BackupFileWriter&) = delete;
+  ~BackupFileWriter() { unlink(temporary_path_.c_str()); }
 
-Bytes fetch_backup(const ClusterAdmin& admin, const char* endpoint, Duration timeout) {
-  Bytes file;
-  admin.repeat_on_leader([&](const AdminClient& client) { file = client.fetch_backup(endpoint); },
-                         [&](const LogicStatus&) { return !file.empty(); }, timeout, "no backup has completed");
-  return file;
-}
-
-/// Returns the tick of the backup in file, which must be expected_tick if that is present.
-Tick save_backup(ByteView file, const fs::path& path, bool should_replace,
-                 std::optional<Tick> expected_tick = std::nullopt) {
-  const Backup backup = decode_backup(file);
-  if (expected_tick.value_or(backup.tick) != backup.tick) {
-    throw std::runtime_error(
-        fmt::format("another command has saved that world, and has restored again at tick={}", backup.tick));
+  void append_bytes(ByteView bytes) {
+    decoder_.decode_bytes(bytes);
+    size_ += bytes.size();
+    buffer_.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+    if (buffer_.size() >= file_piece_size) {
+      file_.write_contents(buffer_);
+      buffer_.clear();
+    }
   }
-  write_backup_file(path, file, should_replace);
-  fmt::print("{} holds tick {} of cluster {}: {} sessions, rules version {}, {} bytes\n", path.string(), backup.tick,
-             format_cluster_id(backup.cluster_id), backup.session_count, backup.rules_version, file.size());
-  std::fflush(stdout);
-  return backup.tick;
-}
 
-void save_current_world(const ClusterAdmin& admin, const fs::path& path, bool should_replace, Duration timeout) {
-  const Bytes file = fetch_backup(admin, admin_paths::backup, timeout);
-  if (file.size() > backup_size_max) {
-    throw std::runtime_error(
-        fmt::format("the backup has size={}, and restore accepts at most {} bytes, so {} was not written. Take a cold "
-                    "copy instead",
-                    file.size(), backup_size_max, path.string()));
+  /// Returns the tick of the backup, which must be expected_tick if that is present.
+  Tick finish_file(bool should_replace, std::optional<Tick> expected_tick) {
+    const Backup backup = decoder_.finish_decoding();
+    if (expected_tick.value_or(backup.tick) != backup.tick) {
+      throw std::runtime_error(
+          fmt::format("another command has saved that world, and has restored again at tick={}", backup.tick));
+    }
+    file_.write_contents(buffer_);
+    if (should_replace) {
+      fs::rename(temporary_path_, path_);
+    } else {
+      rename_without_replacing(temporary_path_, path_);
+    }
+    Descriptor(fs::absolute(path_).parent_path(), O_RDONLY).sync_to_disk();
+    fmt::print("{} holds tick {} of cluster {}: {} sessions, rules version {}, {} bytes\n", path_.string(), backup.tick,
+               format_cluster_id(backup.cluster_id), backup.session_count, backup.rules_version, size_);
+    std::fflush(stdout);
+    return backup.tick;
   }
-  save_backup(file, path, should_replace);
+
+ private:
+  fs::path path_;
+  fs::path temporary_path_;
+  Descriptor file_;
+  BackupDecoder decoder_;
+  std::string buffer_;
+  std::size_t size_ = 0;
+};
+
+/// Saves the backup at endpoint, and returns its tick. See BackupFileWriter::finish_file().
+Tick save_backup(const ClusterAdmin& admin, const char* endpoint, const fs::path& path, bool should_replace,
+                 Duration timeout, std::optional<Tick> expected_tick = std::nullopt) {
+  std::size_t state_size = 0;
+  std::optional<Tick> tick;
+  const auto fetch_file = [&](const AdminClient& client) {
+    // An interrupted wait for the first byte leaves no file.
+    std::optional<BackupFileWriter> writer;
+    const auto get_writer = [&]() -> BackupFileWriter& { return writer ? *writer : writer.emplace(path); };
+    client.fetch_backup(endpoint, state_size, [&](ByteView bytes) { get_writer().append_bytes(bytes); });
+    tick = get_writer().finish_file(should_replace, expected_tick);
+  };
+  const auto is_done = [&](const LogicStatus& leader) {
+    state_size = leader.replica.state_size;
+    return tick.has_value();
+  };
+  admin.repeat_on_leader(fetch_file, is_done, timeout, "no backup has completed");
+  return tick.value();
 }
 
 void save_replaced_world(const ClusterAdmin& admin, const fs::path& path, bool should_replace, Duration timeout,
                          std::optional<Tick> expected_tick = std::nullopt) {
-  const Tick tick =
-      save_backup(fetch_backup(admin, admin_paths::replaced_world, timeout), path, should_replace, expected_tick);
+  const Tick tick = save_backup(admin, admin_paths::replaced_world, path, should_replace, timeout, expected_tick);
   admin.repeat_on_leader([&](const AdminClient& client) { client.release_replaced_world(tick); },
                          [&](const LogicStatus& leader) { return leader.replica.replaced_world_tick != tick; },
                          timeout);
 }
 
+/// A backup file whose checksum has been verified.
+struct VerifiedBackup {
+  std::ifstream stream;
+  std::size_t size = 0;
+  Backup header;
+};
+
+VerifiedBackup open_backup_file(const fs::path& path) {
+  VerifiedBackup file{open_input_file(path, std::numeric_limits<std::uintmax_t>::max())};
+  BackupDecoder decoder;
+  for (Bytes piece(file_piece_size); file.stream;) {
+    const auto size =
+        static_cast<std::size_t>(file.stream.read(reinterpret_cast<char*>(piece.data()), std::ssize(piece)).gcount());
+    decoder.decode_bytes(ByteView(piece).first(size));
+    file.size += size;
+  }
+  file.header = decoder.finish_decoding();
+  file.stream.clear();
+  return file;
+}
+
 /// Stages the file on a new leader, while the log retains the parts that earlier leaders have sent.
-void restage_restore(const AdminClient& client, std::uint64_t restore_id, bool allows_other_cluster, ByteView file) {
-  std::future<void> staging =
-      std::async(std::launch::async, [&] { client.stage_restore(restore_id, allows_other_cluster, file); });
+void restage_restore(const AdminClient& client, std::uint64_t restore_id, bool allows_other_cluster,
+                     VerifiedBackup& file) {
+  std::future<void> staging = std::async(
+      std::launch::async, [&] { client.stage_restore(restore_id, allows_other_cluster, file.stream, file.size); });
   while (staging.wait_for(keepalive_interval) != std::future_status::ready) {
     try {
       client.continue_restore(restore_id);
@@ -137,14 +181,14 @@ void restage_restore(const AdminClient& client, std::uint64_t restore_id, bool a
 }
 
 /// Returns the tick at which the world was replaced.
-Tick submit_restore(const ClusterAdmin& admin, ByteView file, bool allows_other_cluster, Duration timeout) {
+Tick submit_restore(const ClusterAdmin& admin, VerifiedBackup& file, bool allows_other_cluster, Duration timeout) {
   const std::uint64_t restore_id = SystemRandom().draw<std::uint64_t>() | 1U;
   std::optional<std::uint64_t> restore_count;
   std::optional<std::uint64_t> staged_term;
   LogicStatus leader;
   const auto send_request = [&](const AdminClient& client) {
     if (!staged_term) {
-      client.stage_restore(restore_id, allows_other_cluster, file);
+      client.stage_restore(restore_id, allows_other_cluster, file.stream, file.size);
       staged_term = leader.consensus.term;
     }
     try {
@@ -154,7 +198,7 @@ Tick submit_restore(const ClusterAdmin& admin, ByteView file, bool allows_other_
       }
       client.continue_restore(restore_id);
     } catch (const NodeUnavailableError& error) {
-      // A large restore takes minutes, and its last entry blocks every node.
+      // A large restore takes minutes, which one unanswered request should not waste.
       fmt::print(stderr, "{}; retrying\n", error.what());
     }
   };
@@ -181,9 +225,8 @@ Tick submit_restore(const ClusterAdmin& admin, ByteView file, bool allows_other_
 void restore_backup(const ClusterAdmin& admin, const fs::path& path, const fs::path& save_path,
                     bool allows_other_cluster, const CLI::Option* timeout_option) {
   const Duration timeout = get_timeout(timeout_option);
-  std::ifstream stream = open_input_file(path, backup_size_max);
-  const Bytes file(std::istreambuf_iterator<char>(stream), {});
-  const Backup backup = decode_backup(file);
+  VerifiedBackup file = open_backup_file(path);
+  const Backup& backup = file.header;
   const LogicStatus leader = admin.query_leader(timeout);
   if (const auto mismatch = find_cluster_mismatch(backup, leader.consensus.cluster_id, leader.statistics);
       mismatch && !allows_other_cluster) {
@@ -195,7 +238,7 @@ void restore_backup(const ClusterAdmin& admin, const fs::path& path, const fs::p
     save_replaced_world(admin, choose_replaced_path(path, earlier_tick), false, timeout, earlier_tick);
   }
   const Duration transfer_time =
-      from_seconds(timeout_option->empty() ? static_cast<double>(file.size()) / restore_rate_min : 0);
+      from_seconds(timeout_option->empty() ? static_cast<double>(file.size) / restore_rate_min : 0);
   const Tick tick = submit_restore(admin, file, allows_other_cluster, timeout + transfer_time);
   try {
     save_replaced_world(admin, save_path.empty() ? choose_replaced_path(path, tick) : save_path, false, timeout, tick);
@@ -229,7 +272,7 @@ void add_backup_commands(CLI::App& app, CommandContext& /*context*/) {
         if (replaced->as<bool>()) {
           save_replaced_world(admin, output_path, force->as<bool>(), get_timeout(timeout));
         } else {
-          save_current_world(admin, output_path, force->as<bool>(), get_timeout(timeout));
+          save_backup(admin, admin_paths::backup, output_path, force->as<bool>(), get_timeout(timeout));
         }
       });
 

@@ -5,6 +5,7 @@
 #include "daemon/admin_paths.h"
 #include "daemon/admin_requests.h"
 #include "daemon/status_json.h"
+#include "logic/byte_rope.h"
 #include "protocol/errors.h"
 #include "runtime/address_text.h"
 
@@ -45,19 +46,19 @@ httplib::Client AdminClient::create_http_client() const {
   return client;
 }
 
-std::string AdminClient::send_request(const std::string& path, std::optional<std::string_view> body,
-                                      const char* content_type) const {
+std::string AdminClient::send_request(const std::string& path, const std::optional<std::string>& body) const {
   httplib::Client client = create_http_client();
-  return send_request(client, path, body, content_type);
+  return send_request(client, path, body);
 }
 
 std::string AdminClient::send_request(httplib::Client& client, const std::string& path,
-                                      std::optional<std::string_view> body, const char* content_type) const {
-  // The library would copy a whole body after it has connected, which can outlast the server's timeout for the header.
-  const auto write_body = [text = body.value_or("")](std::size_t offset, std::size_t size, httplib::DataSink& sink) {
-    return sink.write(text.data() + offset, size);
-  };
-  httplib::Result result = body ? client.Post(path, body->size(), write_body, content_type) : client.Get(path);
+                                      const std::optional<std::string>& body) const {
+  httplib::Result result = body ? client.Post(path, *body, "application/json") : client.Get(path);
+  check_result(path, result);
+  return std::move(result->body);
+}
+
+void AdminClient::check_result(const std::string& path, const httplib::Result& result) const {
   if (!result) {
     throw NodeUnavailableError(fmt::format("{} is unreachable: {}", address_,
                                            result.error() == httplib::Error::Read ? "no reply" : "cannot connect"));
@@ -70,7 +71,6 @@ std::string AdminClient::send_request(httplib::Client& client, const std::string
     }
     throw AdminError(text);
   }
-  return std::move(result->body);
 }
 
 void AdminClient::send_command(const char* path, const json& body) const {
@@ -119,19 +119,50 @@ void AdminClient::activate_content(ContentVersion version) const {
   send_command(admin_paths::activate_content, {{"content_version", version}});
 }
 
-Bytes AdminClient::fetch_backup(const char* path) const {
-  const std::string file = AdminClient(address_, secret_, timeout_ + backup_timeout).send_request(path);
-  return {file.begin(), file.end()};
+void AdminClient::fetch_backup(const char* path, std::size_t state_size,
+                               const std::function<void(ByteView)>& consume) const {
+  httplib::Client client =
+      AdminClient(address_, secret_, timeout_ + backup_timeout + get_serialization_timeout(state_size))
+          .create_http_client();
+  bool is_refused = false;
+  std::string refusal;
+  httplib::Result result = client.Get(
+      path,
+      [&](const httplib::Response& response) {
+        is_refused = response.status != 200;
+        return true;
+      },
+      [&](const char* data, std::size_t size) {
+        if (is_refused) {
+          refusal.append(data, size);
+        } else {
+          consume({reinterpret_cast<const std::uint8_t*>(data), size});
+        }
+        return true;
+      });
+  if (result) {
+    result->body = std::move(refusal);
+  }
+  check_result(path, result);
 }
 
-void AdminClient::stage_restore(std::uint64_t restore_id, bool allows_other_cluster, ByteView file) const {
+void AdminClient::stage_restore(std::uint64_t restore_id, bool allows_other_cluster, std::istream& file,
+                                std::size_t size) const {
   // The leader decodes and converts the whole backup before it replies.
-  const Duration conversion_timeout = 500ms * (std::ssize(file) / 1'000'000);
-  std::ignore = AdminClient(address_, secret_, timeout_ + backup_timeout + conversion_timeout)
-                    .send_request(fmt::format("{}?restore_id={}&allow_other_cluster={}&staged=true",
-                                              admin_paths::restore, restore_id, allows_other_cluster),
-                                  std::string_view(reinterpret_cast<const char*>(file.data()), file.size()),
-                                  "application/octet-stream");
+  const Duration conversion_timeout = 500ns * static_cast<std::int64_t>(size);
+  httplib::Client client =
+      AdminClient(address_, secret_, timeout_ + backup_timeout + conversion_timeout).create_http_client();
+  const std::string path = fmt::format("{}?restore_id={}&allow_other_cluster={}&staged=true", admin_paths::restore,
+                                       restore_id, allows_other_cluster);
+  std::string piece(ByteRope::piece_size, 0);
+  const auto write_body = [&](std::size_t offset, std::size_t remaining_size, httplib::DataSink& sink) {
+    const std::size_t piece_size = std::min(remaining_size, piece.size());
+    if (!file.seekg(static_cast<std::streamoff>(offset)).read(piece.data(), static_cast<std::streamsize>(piece_size))) {
+      throw std::runtime_error(fmt::format("cannot read the backup at offset={}", offset));
+    }
+    return sink.write(piece.data(), piece_size);
+  };
+  check_result(path, client.Post(path, size, write_body, "application/octet-stream"));
 }
 
 void AdminClient::continue_restore(std::uint64_t restore_id) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <istream>
 #include <nlohmann/json_fwd.hpp>
 #include <stdexcept>
 
@@ -7,6 +9,7 @@
 
 namespace httplib {
 class Client;
+class Result;
 }  // namespace httplib
 
 namespace twinrender {
@@ -45,10 +48,10 @@ class AdminClient {
   /// Repeat it until ReplicaStatus::format_version shows the result.
   void activate_format(FormatVersion version) const;
   void activate_content(ContentVersion version) const;
-  /// Returns the backup file at path, after up to backup_timeout.
-  [[nodiscard]] Bytes fetch_backup(const char* path) const;
+  /// Passes the backup file at path to consume in pieces. state_size is that of ReplicaStatus, and sets the timeout.
+  void fetch_backup(const char* path, std::size_t state_size, const std::function<void(ByteView)>& consume) const;
   /// Each new leader needs the file again.
-  void stage_restore(std::uint64_t restore_id, bool allows_other_cluster, ByteView file) const;
+  void stage_restore(std::uint64_t restore_id, bool allows_other_cluster, std::istream& file, std::size_t size) const;
   /// Repeat it until ReplicaStatus::last_restore_id shows the result.
   void continue_restore(std::uint64_t restore_id) const;
   /// Repeat it until ReplicaStatus::replaced_world_tick differs from tick.
@@ -66,12 +69,12 @@ class AdminClient {
   void send_command(const char* path, const nlohmann::json& body) const;
 
  private:
-  /// Sends GET, or POST if there is a body. Returns the reply's body.
-  [[nodiscard]] std::string send_request(const std::string& path, std::optional<std::string_view> body = {},
-                                         const char* content_type = "application/json") const;
+  /// Sends GET, or POST if there is a JSON body. Returns the reply's body.
+  [[nodiscard]] std::string send_request(const std::string& path, const std::optional<std::string>& body = {}) const;
   [[nodiscard]] std::string send_request(httplib::Client& client, const std::string& path,
-                                         std::optional<std::string_view> body = {},
-                                         const char* content_type = "application/json") const;
+                                         const std::optional<std::string>& body = {}) const;
+  /// Throws unless result has status 200.
+  void check_result(const std::string& path, const httplib::Result& result) const;
   [[nodiscard]] httplib::Client create_http_client() const;
 
   std::string address_;

@@ -9,10 +9,14 @@
 
 namespace twinrender {
 
-/// A snapshot must fit into one message between logic nodes.
-inline constexpr std::size_t backup_size_max = logic_message_size_max;
 /// A node waits this long for the log to verify a backup's state.
 inline constexpr Duration backup_timeout = 30s;
+
+/// Returns the additional time for a large state. It covers a snapshot in progress and the backup at 30 entries per
+/// second, and the transfer.
+[[nodiscard]] inline Duration get_serialization_timeout(std::size_t state_size) {
+  return 100ns * static_cast<std::int64_t>(state_size);
+}
 
 /// The query parameters of a restore.
 struct RestoreOptions {

@@ -3,6 +3,7 @@
 #include <httplib.h>
 
 #include "daemon/admin_paths.h"
+#include "daemon/host_requirements.h"
 #include "daemon/status_json.h"
 
 namespace twinrender {
@@ -15,22 +16,36 @@ using httplib::Response;
 /// A backup or a restore occupies one for seconds.
 constexpr std::size_t thread_count = 4;
 
+/// At the end of a restore, the leader holds the file, its parts in the log and in the state, and the new tables.
+std::size_t compute_backup_size_max() {
+  constexpr double memory_per_backup_byte = 5;
+  // The allocator may retain free memory, which the system does not count.
+  constexpr double size_limit_min = 512U << 20U;
+  constexpr double size_limit_max = 1e15;
+  return static_cast<std::size_t>(
+      std::clamp(measure_memory().available_bytes / memory_per_backup_byte, size_limit_min, size_limit_max));
+}
+
 void add_backup_routes(httplib::Server& server, const AdminRoutes& routes) {
   for (const auto& download : routes.downloads) {
     server.Get(download.first, [create_file = download.second](const Request&, Response& response) {
-      const Bytes file = create_file();
-      response.set_content(reinterpret_cast<const char*>(file.data()), file.size(), "application/octet-stream");
+      const ByteRope file = create_file();
+      response.set_content_provider(file.size(), "application/octet-stream",
+                                    [file](std::size_t offset, std::size_t, httplib::DataSink& sink) {
+                                      const ByteView piece = file.get_piece(offset);
+                                      return sink.write(reinterpret_cast<const char*>(piece.data()), piece.size());
+                                    });
     });
   }
-  add_post_route(
+  add_upload_route(
       server, admin_paths::restore,
-      [start_restore = routes.start_restore](const Request& request, const std::string& body, Response&) {
+      [start_restore = routes.start_restore](const Request& request, const ByteRope& body) {
         start_restore(
             parse_restore_options(request.get_param_value("restore_id"), request.get_param_value("allow_other_cluster"),
                                   request.get_param_value("staged")),
-            Bytes(body.begin(), body.end()));
+            body);
       },
-      backup_size_max);
+      compute_backup_size_max);
 }
 
 void add_routes(httplib::Server& server, const AdminRoutes& routes) {

@@ -20,8 +20,8 @@ struct AdminRoutes {
   std::function<nlohmann::json()> get_status;
   AdminCommands commands;
   /// Only a logic node has these two. They return, by path, and take a backup file.
-  std::map<std::string, std::function<Bytes()>> downloads;
-  std::function<void(const RestoreOptions&, Bytes)> start_restore;
+  std::map<std::string, std::function<ByteRope()>> downloads;
+  std::function<void(const RestoreOptions&, const ByteRope&)> start_restore;
 };
 
 /// Serves a node's admin API.

@@ -3,6 +3,7 @@
 #include "daemon/event_loop_call.h"
 #include "daemon/node_conditions.h"
 #include "logic/backup/backup_migration.h"
+#include "logic/state/format_migration.h"
 #include "protocol/errors.h"
 
 namespace twinrender {
@@ -14,7 +15,7 @@ constexpr Duration backup_poll_interval = 50ms;
 
 }  // namespace
 
-Bytes BackupService::create_backup() {
+ByteRope BackupService::create_backup() {
   const std::unique_lock lock(backup_mutex_, std::try_to_lock);
   if (!lock) {
     throw InputError("another backup is in progress on this node");
@@ -26,25 +27,27 @@ Bytes BackupService::create_backup() {
   return wait_for_backup([this] { return node_.take_backup(); });
 }
 
-Bytes BackupService::fetch_replaced_world() {
+ByteRope BackupService::fetch_replaced_world() {
   if (call_on_event_loop(local_node_, [this] { return node_.get_replica_status().replaced_world_tick; }) == 0) {
     throw InputError("the cluster retains no replaced world");
   }
   return wait_for_backup([this] { return node_.get_replaced_world(); });
 }
 
-Bytes BackupService::wait_for_backup(const std::function<std::optional<Backup>()>& get_backup) {
-  for (const TimePoint deadline = Clock::now() + backup_timeout; Clock::now() < deadline;) {
+ByteRope BackupService::wait_for_backup(const std::function<std::optional<Backup>()>& get_backup) {
+  const Duration timeout = backup_timeout + get_serialization_timeout(call_on_event_loop(
+                                                local_node_, [this] { return node_.get_replica_status().state_size; }));
+  for (const TimePoint deadline = Clock::now() + timeout; Clock::now() < deadline;) {
     std::this_thread::sleep_for(backup_poll_interval);
     if (const std::optional<Backup> backup = call_on_event_loop(local_node_, get_backup)) {
       log_.log_event("backup_created", {{"tick", backup->tick}});
       return encode_backup(*backup);
     }
   }
-  throw std::runtime_error(fmt::format("the log has verified no state within {} s", backup_timeout / 1s));
+  throw std::runtime_error(fmt::format("the log has verified no state within {} s", timeout / 1s));
 }
 
-void BackupService::start_restore(const RestoreOptions& options, ByteView file) {
+void BackupService::start_restore(const RestoreOptions& options, const ByteRope& file) {
   const TimePoint deadline = Clock::now() + backup_timeout;
   while (!try_stage_restore(options, file)) {
     if (Clock::now() >= deadline) {
@@ -57,7 +60,7 @@ void BackupService::start_restore(const RestoreOptions& options, ByteView file) 
   }
 }
 
-bool BackupService::try_stage_restore(const RestoreOptions& options, ByteView file) {
+bool BackupService::try_stage_restore(const RestoreOptions& options, const ByteRope& file) {
   const auto [rules_version, tick] = call_on_event_loop(local_node_, [this] {
     return std::pair(node_.get_replica_status().rules_version, node_.get_statistics().applied_tick);
   });
@@ -65,8 +68,8 @@ bool BackupService::try_stage_restore(const RestoreOptions& options, ByteView fi
   const Tick backup_tick = decoded.tick;
   RestoreRequest request{options.restore_id, options.is_staged,
                          encode_backup(migrate_backup(decoded, game_, rules_version, tick))};
-  // Freeing a large snapshot on the event loop would outlast the election timeout.
-  decoded.snapshot = Bytes();
+  // The checks need only the snapshot's format, and the event loop would free the rest.
+  decoded.snapshot = decoded.snapshot.copy_bytes(0, snapshot_prefix_size);
   // The event loop may still run the request after a timeout of this call.
   const auto has_settled_rules = std::make_shared<bool>();
   submit_operator_request(

@@ -17,17 +17,17 @@ class BackupService {
       : local_node_(local_node), node_(node), game_(game), log_(log) {}
 
   /// Each blocks until the log has verified the state, and returns the backup file.
-  [[nodiscard]] Bytes create_backup();
-  [[nodiscard]] Bytes fetch_replaced_world();
+  [[nodiscard]] ByteRope create_backup();
+  [[nodiscard]] ByteRope fetch_replaced_world();
   /// These throw InputError if the node refuses the request.
-  void start_restore(const RestoreOptions& options, ByteView file);
+  void start_restore(const RestoreOptions& options, const ByteRope& file);
   void continue_restore(std::uint64_t restore_id, TimePoint deadline);
   void release_replaced_world(Tick tick, TimePoint deadline);
 
  private:
   /// Returns false if the rules to which it has converted the backup are not those of the next entry.
-  [[nodiscard]] bool try_stage_restore(const RestoreOptions& options, ByteView file);
-  [[nodiscard]] Bytes wait_for_backup(const std::function<std::optional<Backup>()>& get_backup);
+  [[nodiscard]] bool try_stage_restore(const RestoreOptions& options, const ByteRope& file);
+  [[nodiscard]] ByteRope wait_for_backup(const std::function<std::optional<Backup>()>& get_backup);
 
   LocalNode& local_node_;
   LogicNode& node_;

@@ -140,6 +140,23 @@ class RoutedServer : public httplib::Server {
   std::set<std::string> post_paths_;
 };
 
+/// Passes the body to append in pieces. Returns false after it has set a reply that refuses the body.
+bool read_body(const Request& request, const httplib::ContentReader& read_content, std::size_t size_max,
+               Response& response, const std::function<void(const char*, std::size_t)>& append) {
+  std::size_t body_size = 0;
+  const bool is_complete = !request.is_multipart_form_data() && read_content([&](const char* data, std::size_t size) {
+    body_size += size;
+    append(data, body_size > size_max ? 0 : size);
+    return body_size <= size_max;
+  });
+  if (body_size > size_max) {
+    set_reply(response, 413, fmt::format("the body exceeds {} bytes", size_max));
+  } else if (!is_complete) {
+    set_reply(response, 400, "the body is incomplete or has an unsupported encoding");
+  }
+  return is_complete;
+}
+
 }  // namespace
 
 void set_reply(Response& response, int status, const std::string& text) {
@@ -153,18 +170,32 @@ void add_post_route(httplib::Server& server, const std::string& path,
   server.Post(path, [handler = std::move(handler), size_max](const Request& request, Response& response,
                                                              const httplib::ContentReader& read_content) {
     std::string body;
-    bool is_too_large = false;
-    const bool is_complete = !request.is_multipart_form_data() && read_content([&](const char* data, std::size_t size) {
-      is_too_large = body.size() + size > size_max;
-      body.append(data, is_too_large ? 0 : size);
-      return !is_too_large;
-    });
-    if (is_too_large) {
-      set_reply(response, 413, fmt::format("the body exceeds {} bytes", size_max));
-    } else if (!is_complete) {
-      set_reply(response, 400, "the body is incomplete or has an unsupported encoding");
-    } else {
+    if (read_body(request, read_content, size_max, response,
+                  [&](const char* data, std::size_t size) { body.append(data, size); })) {
       handler(request, body, response);
+    }
+  });
+}
+
+void add_upload_route(httplib::Server& server, const std::string& path,
+                      std::function<void(const Request&, const ByteRope&)> handler,
+                      std::function<std::size_t()> get_size_max) {
+  dynamic_cast<RoutedServer&>(server).add_post_path(path);
+  server.Post(path, [handler = std::move(handler), get_size_max = std::move(get_size_max)](
+                        const Request& request, Response& response, const httplib::ContentReader& read_content) {
+    const std::size_t size_max = get_size_max();
+    if (const auto size = request.get_header_value<std::uint64_t>("Content-Length"); size > size_max) {
+      // A client reads the reply only after it has sent the body.
+      read_content([](const char*, std::size_t) { return true; });
+      set_reply(response, 413,
+                fmt::format("the body has size={}, and the free memory permits {} bytes", size, size_max));
+      return;
+    }
+    ByteRope body;
+    if (read_body(request, read_content, size_max, response, [&](const char* data, std::size_t size) {
+          body.append_bytes({reinterpret_cast<const std::uint8_t*>(data), size});
+        })) {
+      handler(request, body);
     }
   });
 }
@@ -180,6 +211,9 @@ class HttpServer::Implementation : private RoutedServer {
                   std::bind_front(&HttpHeaderReader::read_header, &header_reader_)),
         request_threads_(settings.thread_count) {
     asio::local::connect_pair(stop_reader_, stop_writer_);
+    // Without a descriptor here, the library takes the server for stopped and ends a streamed reply. It never closes
+    // it.
+    svr_sock_ = stop_reader_.native_handle();
     set_keep_alive_timeout(socket_timeout / 1s);
     set_exception_handler(handle_exception);
     set_pre_routing_handler([this, settings](const Request& request, Response& response) {

@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "logic/byte_rope.h"
 #include "protocol/address.h"
 
 namespace httplib {
@@ -37,6 +38,10 @@ inline constexpr std::size_t request_body_size_max = 64U << 10U;
 void add_post_route(httplib::Server& server, const std::string& path,
                     std::function<void(const httplib::Request&, const std::string& body, httplib::Response&)> handler,
                     std::size_t size_max = request_body_size_max);
+/// The same for a large body, whose limit is determined for each request.
+void add_upload_route(httplib::Server& server, const std::string& path,
+                      std::function<void(const httplib::Request&, const ByteRope& body)> handler,
+                      std::function<std::size_t()> get_size_max);
 
 /// Serves HTTP from construction to destruction. A request takes a thread only once its header has arrived. A handler's
 /// InputError or JSON error becomes status 400, and any other exception status 503.

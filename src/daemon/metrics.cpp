@@ -94,7 +94,14 @@ std::string serialize_metrics(const prometheus::Registry& registry, const auto& 
 LogicMetrics::LogicMetrics()
     : commit_latency_(add_histogram(registry_, "logic_commit_latency_seconds",
                                     "Time from sealing an entry to its commit, on the leader.",
-                                    {0.001, 0.002, 0.004, 0.008, 0.016, 0.033, 0.066, 0.15, 0.5})) {}
+                                    {0.001, 0.002, 0.004, 0.008, 0.016, 0.033, 0.066, 0.15, 0.5})),
+      event_time_(add_histogram(registry_, "logic_event_cpu_seconds",
+                                "CPU time for which one event, such as a tick, has occupied the node's main thread.",
+                                {0.002, 0.004, 0.008, 0.012, 0.016, 0.024, 0.033, 0.066, 0.15, 0.5, 2})) {}
+
+void LogicMetrics::record_event_time(Duration cpu_time) {
+  event_time_.Observe(to_nonnegative_seconds(cpu_time));
+}
 
 void LogicMetrics::record_commit_latency(Duration latency) {
   commit_latency_.Observe(to_nonnegative_seconds(latency));

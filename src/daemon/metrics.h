@@ -14,11 +14,13 @@ class LogicMetrics {
  public:
   LogicMetrics();
   void record_commit_latency(Duration latency);
+  void record_event_time(Duration cpu_time);
   [[nodiscard]] std::string format_metrics(const LogicStatus& status) const;
 
  private:
   prometheus::Registry registry_;
   prometheus::Histogram& commit_latency_;
+  prometheus::Histogram& event_time_;
 };
 
 /// Thread-safe.

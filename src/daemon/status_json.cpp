@@ -172,7 +172,7 @@ TWINRENDER_DEFINE_JSON(RuleFailures, count, last_tick, last_description)
 TWINRENDER_DEFINE_JSON(ReplicaStatus, rules_version, rules_version_max, has_migration_failed, rules_awaited_member_ids,
                        format_version, format_version_max, format_awaited_member_ids, content_version,
                        verified_checkpoint, halt, is_disputed, restore_count, last_restore_id, last_restore_tick,
-                       replaced_world_tick, lag_tick_count, rule_failures)
+                       replaced_world_tick, state_size, lag_tick_count, rule_failures)
 TWINRENDER_DEFINE_JSON(LogicStatistics, applied_tick, session_count, instance_count, entity_count,
                        subscribed_edge_count, applied_input_count, dropped_command_count, malformed_message_count,
                        feed_byte_count, feed_snapshot_count, peer_byte_count, entry_size_limit, deferred_share,

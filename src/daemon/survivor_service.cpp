@@ -89,7 +89,10 @@ class RemoteSurvivor final : public SurvivorHandle {
         client_(node.admin_address, load_admin_secret(cluster.keys_directory), request_timeout) {}
 
   SurvivorReport read_report() override {
-    const std::optional<SurvivorReport> report = decode_message<SurvivorReport>(client_.fetch_backup(report_path));
+    Bytes encoding;
+    client_.fetch_backup(report_path, 0,
+                         [&](ByteView bytes) { std::ranges::copy(bytes, std::back_inserter(encoding)); });
+    const std::optional<SurvivorReport> report = decode_message<SurvivorReport>(encoding);
     if (!report || report->log.node_id != node_.id || report->cluster_name != cluster_.name) {
       throw InputError(fmt::format("admin_address={} does not serve node {} with cluster_name={:?}",
                                    node_.admin_address, node_.id, cluster_.name));

@@ -1,3 +1,3 @@
-twinrender_add_module(logic twinrender_protocol twinrender_world PkgConfig::raft absl::node_hash_map absl::flat_hash_set)
+twinrender_add_module(logic twinrender_protocol twinrender_world PkgConfig::raft ZLIB::ZLIB absl::node_hash_map absl::flat_hash_set)
 # See src/runtime/CMakeLists.txt.
 target_compile_definitions(twinrender_logic PRIVATE ASIO_HAS_STD_ALIGNED_ALLOC)

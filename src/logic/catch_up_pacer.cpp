@@ -1,24 +1,70 @@
 #include "logic/catch_up_pacer.h"
 
 #include <algorithm>
+#include <array>
+#include <utility>
 
 namespace twinrender {
+namespace {
+
+/// The time of a smaller message is mostly latency.
+constexpr std::size_t measured_size_min = 128U << 10U;
+constexpr std::size_t sample_count_max = 16;
+/// A busy thread lowers a sample. A repeated request that crosses its reply raises one, so this many are discarded.
+constexpr std::size_t outlier_count = 2;
+/// Outlasts the loading of a large snapshot, after which the peer needs the entries that it has missed.
+constexpr Duration sample_lifetime = 60s;
+
+}  // namespace
+
+void CatchUpPacer::record_transmission(TimePoint now, NodeId peer_id, std::size_t size) {
+  const auto chunk = copied_chunks_.find(peer_id);
+  if (chunk != copied_chunks_.end() && chunk->second.size == 0 && size >= measured_size_min) {
+    chunk->second = {now, size};
+  }
+}
+
+void CatchUpPacer::record_copy_request(TimePoint now, NodeId peer_id) {
+  const Transmission chunk = std::exchange(copied_chunks_[peer_id], {});
+  if (chunk.size == 0 || now <= chunk.time) {
+    return;
+  }
+  if (std::exchange(sample_time_, now) + sample_lifetime < now) {
+    capacity_samples_.clear();
+  }
+  capacity_samples_.push_back(static_cast<std::int64_t>(chunk.size) * Duration(tick_period) / (now - chunk.time));
+  if (capacity_samples_.size() > sample_count_max) {
+    capacity_samples_.pop_front();
+  }
+}
+
+std::size_t CatchUpPacer::estimate_link_capacity(TimePoint now) const {
+  if (capacity_samples_.size() <= outlier_count || now > sample_time_ + sample_lifetime) {
+    return 0;
+  }
+  std::array<std::size_t, outlier_count + 1> highest_samples{};
+  std::ranges::partial_sort_copy(capacity_samples_, highest_samples, std::greater{});
+  return highest_samples.back();
+}
 
 void CatchUpPacer::record_entry(TimePoint now, std::size_t entry_size) {
   pacing_end_time_ = now + entry_timeout;
-  burst_size_ = std::max(burst_size_min, burst_entry_count * entry_size);
   std::vector<Peer*> peers;
   peers.reserve(peers_.size());
-  std::size_t unused_size = peer_egress_per_entry_max;
+  std::size_t total_live_size = 0;
   for (auto& [id, peer] : peers_) {
     const std::size_t live_size = std::min(peer.excess_size, entry_size);
     peer.excess_size -= live_size;
-    unused_size -= std::min(unused_size, live_size);
+    total_live_size += live_size;
     peers.push_back(&peer);
   }
   // The share that a peer does not need goes to those with a larger excess_size.
   std::ranges::stable_sort(peers, {}, &Peer::excess_size);
-  std::size_t shared_size = std::clamp(unused_size, shared_size_per_entry / 4, shared_size_per_entry);
+  const auto subtract_live_size = [&](std::size_t size) { return size - std::min(size, total_live_size); };
+  std::size_t shared_size = std::max(
+      std::clamp(subtract_live_size(peer_egress_per_entry_max), shared_size_per_entry / 4, shared_size_per_entry),
+      subtract_live_size(estimate_link_capacity(now) / 2));
+  burst_size_ = std::max({burst_size_min, burst_entry_count * entry_size, shared_size});
   for (std::size_t peer_count = peers.size(); Peer * peer : peers) {
     const std::size_t size = std::min(peer->excess_size, shared_size / peer_count--);
     peer->excess_size -= size;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <list>
 #include <map>
 
@@ -12,6 +13,9 @@ inline constexpr std::size_t peer_egress_per_entry_max = 336U << 10U;
 
 /// Limits what a node sends to its peers beyond the live log, so that a peer that catches up does not fill the node's
 /// link. Consensus awaits replies before it sends more, which bounds the queues.
+///
+/// The limits below suit a link of 200 Mbit/s. A peer that copies the log acknowledges each chunk, which shows how fast
+/// the link is at least. All messages together may take half of that.
 class CatchUpPacer {
  public:
   /// What all peers together get per entry beyond the entry itself: 47 Mbit/s, and down to a quarter of that where the
@@ -25,6 +29,9 @@ class CatchUpPacer {
 
   /// Records that an entry of entry_size bytes has committed.
   void record_entry(TimePoint now, std::size_t entry_size);
+  /// Both measure the link. The first is for each consensus message that leaves, and the second for each CopyRequest.
+  void record_transmission(TimePoint now, NodeId peer_id, std::size_t size);
+  void record_copy_request(TimePoint now, NodeId peer_id);
   /// Returns true if message may leave now. Otherwise it queues a copy.
   [[nodiscard]] bool admit_message(TimePoint now, const Member& peer, ByteView message);
   /// Returns the queued messages that may leave now, in each peer's order.
@@ -38,12 +45,23 @@ class CatchUpPacer {
     std::list<std::pair<Member, Bytes>> queue;
   };
 
+  struct Transmission {
+    TimePoint time;
+    std::size_t size = 0;
+  };
+
+  /// Returns the bytes that the link carries in a tick, or 0 if that is unknown.
+  [[nodiscard]] std::size_t estimate_link_capacity(TimePoint now) const;
   [[nodiscard]] bool try_charge_peer(TimePoint now, Peer& peer, std::size_t size) const;
 
   std::map<NodeId, Peer> peers_;
   std::size_t queued_message_count_ = 0;
   std::size_t burst_size_ = burst_size_min;
   TimePoint pacing_end_time_ = distant_past;
+  /// Has each peer that has sent a CopyRequest, with the first large message since then.
+  std::map<NodeId, Transmission> copied_chunks_;
+  std::deque<std::size_t> capacity_samples_;  ///< The latest, in bytes per tick.
+  TimePoint sample_time_ = distant_past;
 };
 
 }  // namespace twinrender

@@ -2,6 +2,7 @@
 
 #include "logic/catch_up_pacer.h"
 #include "logic/consensus/membership.h"
+#include "logic/consensus/peer_messages.h"
 #include "logic/feed/edge_positions.h"
 #include "logic/feed/feed_server.h"
 #include "logic/load_controller.h"
@@ -39,6 +40,11 @@ constexpr Duration dispute_yield_interval_min = 400ms;
 constexpr Duration dispute_yield_interval_max = 5s;
 /// Half of the age at which a dispute stops the log.
 constexpr TickCount dispute_lag_max = ticks_per_second / 2;
+
+bool is_copy_request(ByteView encoding) {
+  const std::optional<PeerMessage> message = decode_peer_message(encoding);
+  return message && std::holds_alternative<CopyRequest>(message->body);
+}
 
 }  // namespace
 
@@ -90,7 +96,10 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
 
   bool append_snapshot_part(Bytes& output) override { return replica_.append_snapshot_part(output); }
 
-  /// A snapshot copies the received parts of a restore at once, which for a large backup outlasts the election timeout.
+  [[nodiscard]] bool can_start_snapshot() const override { return replica_.can_start_snapshot(); }
+
+  [[nodiscard]] std::size_t estimate_snapshot_size() const override { return state_.estimate_snapshot_size(); }
+
   [[nodiscard]] bool should_postpone_snapshot() const override { return !state_.get_restore_buffer().data.empty(); }
 
   void restore_snapshot(ByteView snapshot) override {
@@ -189,6 +198,10 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
 
   void send(const Member& peer, EnvelopeKind kind, ByteView body) {
     statistics_.peer_byte_count += body.size();
+    if (kind == EnvelopeKind::consensus) {
+      // now_ precedes the entries that this event has applied.
+      pacer_.record_transmission(std::max(now_, settings_.read_processing_clock()), peer.id, body.size());
+    }
     // The clock has no epoch while consensus_ is constructed.
     const bool has_reading = clock_.get_clock().get_epoch() != 0 && !consensus_.get_status().is_clock_suspect;
     const TickClockReading reading = has_reading ? clock_.get_clock().read(now_) : TickClockReading{};
@@ -227,6 +240,9 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     if (message->kind == EnvelopeKind::consensus) {
       if (is_same_cluster) {
         lost_commits_.check_peer_log(sender_id, message->body, consensus_);
+        if (is_copy_request(message->body)) {
+          pacer_.record_copy_request(now_, sender_id);
+        }
       }
       const bool is_reply = consensus_.handle_message(now_, sender_id, message->body);
       if (is_same_cluster && is_reply && message->report.replica_id != 0) {
@@ -409,10 +425,11 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     const Duration seal_delay = now_ - get_seal_deadline();
     const TickClockReading reading = clock_.get_clock().read(now_);
     last_sealed_tick_ = count_ticks(reading.tick_time);
+    const std::vector<TickCount> feed_lags = reports_.list_feed_lags(now_, state_.get_tick());
     load_controller_->add_sample(
         {.seal_delay = seal_delay,
          .commit_delay = sequencer_->get_commit_delay(now_),
-         .feed_lags = reports_.list_feed_lags(now_, state_.get_tick()),
+         .feed_lags = feed_lags,
          .offered_size = sequencer_->take_offered_size(),
          .queued_size = sequencer_->get_queued_size(),
          .replicated_size =
@@ -443,7 +460,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
       return;
     }
     select_format(members);
-    for (const Command& command : operator_requests_->take_commands(now_)) {
+    for (const Command& command :
+         operator_requests_->take_commands(now_, feed_lags.empty() ? TickCount{} : feed_lags.back())) {
       accept_commands(encode_message(command));
     }
     const TickEntry header{.tick = last_sealed_tick_,
@@ -650,8 +668,9 @@ std::optional<Backup> LogicNode::take_backup() {
 }
 
 std::optional<Backup> LogicNode::get_replaced_world() const {
-  const std::optional<ReplacedWorld>& world = implementation_->state_.get_replaced_world();
-  if (!world || implementation_->replica_.get_verified().tick < world->backup.tick) {
+  const ReplacedWorld* world = implementation_->state_.get_replaced_world();
+  if (world == nullptr || !world->is_serialized() ||
+      implementation_->replica_.get_verified().tick < world->backup.tick) {
     return std::nullopt;
   }
   Backup backup = world->backup;
@@ -674,8 +693,9 @@ ReplicaStatus LogicNode::get_replica_status() const {
                        .last_restore_id = node.state_.get_restore_buffer().last_restore_id,
                        .last_restore_tick = node.state_.get_restore_buffer().last_restore_tick,
                        .rule_failures = node.state_.get_rule_failures()};
+  status.state_size = node.state_.estimate_snapshot_size();
   status.refused_edge_count = node.lost_commits_.get_refused_edge_count();
-  if (const std::optional<ReplacedWorld>& world = node.state_.get_replaced_world()) {
+  if (const ReplacedWorld* world = node.state_.get_replaced_world()) {
     status.replaced_world_tick = world->backup.tick;
   }
   if (node.sequencer_) {

@@ -69,10 +69,10 @@ class LogicNode {
   /// and while an activation is uncommitted.
   [[nodiscard]] std::optional<RulesVersion> find_settled_rules_version() const;
   /// Starts a backup of the state after the next entry. take_backup() returns it once the log has verified that state,
-  /// which takes up to about 5 s.
+  /// which takes about 2 s plus 1 s per 60 MB, and as long again while the node writes a snapshot.
   void request_backup();
   [[nodiscard]] std::optional<Backup> take_backup();
-  /// Returns the world that a restore has replaced, from when the log has verified it until RestoreStep::release.
+  /// Returns the world that a restore has replaced, from when it is serialized and verified until RestoreStep::release.
   [[nodiscard]] std::optional<Backup> get_replaced_world() const;
 
   /// A halted node serves no edge and takes no part in Raft. It still answers its peers' rejoin gates.

@@ -32,7 +32,7 @@ std::optional<std::string> OperatorRequests::stage_restore(TimePoint now, Restor
   if (restore_ && now < restore_deadline_) {
     return "another restore is in progress";
   }
-  if (const std::optional<ReplacedWorld>& world = state_.get_replaced_world(); world && request.should_retain_world) {
+  if (const ReplacedWorld* world = state_.get_replaced_world(); world != nullptr && request.should_retain_world) {
     return fmt::format("the world that was replaced at tick={} is not saved yet", world->backup.tick);
   }
   std::optional<std::string> refusal = state_.find_restore_refusal(backup);
@@ -70,13 +70,14 @@ bool OperatorRequests::continue_restore(std::uint64_t restore_id, TimePoint dead
   return true;
 }
 
-std::vector<Command> OperatorRequests::take_commands(TimePoint now) {
+std::vector<Command> OperatorRequests::take_commands(TimePoint now, TickCount feed_lag) {
   discard_expired_requests(now);
   std::vector<Command> commands;
   for (PendingCommand& pending : std::exchange(commands_, {})) {
     commands.push_back(std::move(pending.command));
   }
-  if (std::optional<Command> part = restore_ && now < restore_deadline_ ? restore_->take_command() : std::nullopt) {
+  if (std::optional<Command> part =
+          restore_ && now < restore_deadline_ ? restore_->take_command(now, feed_lag) : std::nullopt) {
     commands.push_back(std::move(*part));
   }
   return commands;

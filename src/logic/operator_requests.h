@@ -35,8 +35,8 @@ class OperatorRequests {
   /// It then keeps the parts that an earlier leader has sent from expiring, since staging can take longer.
   [[nodiscard]] bool continue_restore(std::uint64_t restore_id, TimePoint deadline);
   [[nodiscard]] bool has_staged_restore() const { return restore_.has_value(); }
-  /// Returns the commands for an entry that is sealed at now.
-  [[nodiscard]] std::vector<Command> take_commands(TimePoint now);
+  /// Returns the commands for an entry that is sealed at now. See RestoreSender for feed_lag.
+  [[nodiscard]] std::vector<Command> take_commands(TimePoint now, TickCount feed_lag);
 
  private:
   struct PendingCommand {

@@ -24,6 +24,7 @@ class Replica {
   /// next call, and for as long as encoding.
   [[nodiscard]] const TickEvents* apply_entry(ByteView encoding);
   /// See ReplicatedStateMachine.
+  [[nodiscard]] bool can_start_snapshot() const { return writer_.can_start_log_snapshot(); }
   bool append_snapshot_part(Bytes& output) {
     return !halt_ && writer_.append_log_snapshot_part(output, get_verified().tick);
   }

@@ -50,6 +50,7 @@ struct ReplicaStatus {
   std::uint64_t last_restore_id = 0;
   Tick last_restore_tick = 0;
   Tick replaced_world_tick = 0;  ///< Of the ReplacedWorld that awaits its saving, or 0.
+  std::size_t state_size = 0;    ///< An estimate of a snapshot's bytes.
   /// By how many ticks another node is at least ahead of this one.
   TickCount lag_tick_count = 0;
   RuleFailures rule_failures;

@@ -39,6 +39,7 @@ bool Sequencer::add_command(const Command& command, ByteView encoding) {
   if (attach == nullptr || try_record_attach(*attach)) {
     // encoding may hold fields that only some members would apply.
     append_tagged_message(other_records_, command, format_version_);
+    restore_part_size_ += std::holds_alternative<RestorePartCommand>(command) ? encoding.size() : 0;
     session_changes_.add_command(command);
   }
   return true;
@@ -94,7 +95,9 @@ Bytes Sequencer::seal_entry(TimePoint now, TickEntry header) {
   EntryRecord& entry = sealed_entries_.emplace_back(
       EntryRecord{.tick = header.tick, .seal_time = now, .attaches = std::exchange(queued_attaches_, {})});
   const std::size_t size_limit = limits_.entry_size;
-  const std::size_t remaining_size = size_limit - std::min(size_limit, other_records_.size());
+  const std::size_t restore_part_size = std::exchange(restore_part_size_, 0);
+  const std::size_t remaining_size =
+      size_limit - std::min(size_limit, other_records_.size() - std::min(restore_part_size, other_records_.size()));
   const std::vector<QueuedInput> inputs =
       dequeue_inputs(are_inputs_held(header.tick) ? 0 : std::max(remaining_size, size_limit / input_share_divisor),
                      input_count_max_, entry);

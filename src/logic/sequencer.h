@@ -101,6 +101,8 @@ class Sequencer {
   Bytes input_records_;
   std::uint64_t dequeued_input_count_ = 0;
   /// The commands other than inputs, which all go into the next entry.
+  /// The bytes of other_records_ that take nothing from the inputs, since RestoreSender limits them itself.
+  std::size_t restore_part_size_ = 0;
   Bytes other_records_;
   std::vector<AttachKey> queued_attaches_;
   std::deque<EntryRecord> sealed_entries_;

@@ -206,8 +206,8 @@ class FileDisk::Implementation {
     for (DiskOperation& operation : operations) {
       std::visit(Overloaded{[&](AppendToFile& append) { append_to_file(append); },
                             [&](ReplaceFile& replace) {
-                              replace_file(path_ / replace.name, *replace.data, replace.data->size(), queue,
-                                           chunk_pause, replace.has_origin_stamp);
+                              replace_file(path_ / replace.name, replace.data, replace.data.size(), queue, chunk_pause,
+                                           replace.has_origin_stamp);
                             },
                             [&](RemoveFile& remove) { remove_file(remove.name); },
                             [&](TruncateFile& truncate) { truncate_file(truncate); }},
@@ -244,16 +244,17 @@ class FileDisk::Implementation {
   }
 
   /// The new file has size bytes. data holds all of them, or one chunk that is repeated.
-  void replace_file(const fs::path& path, ByteView data, std::size_t size, DiskQueue queue, Duration pause,
+  void replace_file(const fs::path& path, const ByteRope& data, std::size_t size, DiskQueue queue, Duration pause,
                     bool has_origin_stamp = false) {
     const fs::path temporary_path = path_ / fmt::format(".temporary-{}", static_cast<int>(queue));
     const File file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC);
     if (has_origin_stamp) {
       file.write_at(size, file.read_origin_stamp());
     }
-    for (std::size_t offset = 0; offset < size; offset += chunk_size) {
+    for (std::size_t offset = 0; offset < size;) {
       std::this_thread::sleep_for(offset == 0 ? 0ms : pause);
-      file.write_at(offset, data.subspan(offset % data.size(), std::min(chunk_size, size - offset)));
+      data.visit_pieces([&](ByteView piece) { file.write_at(std::exchange(offset, offset + piece.size()), piece); },
+                        offset % data.size(), std::min(chunk_size, size - offset));
       file.sync_data();
     }
     fs::rename(temporary_path, path);

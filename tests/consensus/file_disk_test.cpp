@@ -73,7 +73,7 @@ TEST_F(RealFiles, log_and_snapshot_survive_reopening_and_files_are_reused) {
   const LogStore loaded(*disk);
   EXPECT_EQ(loaded.get_log().get_last_index(), index);
   EXPECT_TRUE(std::ranges::equal(loaded.get_log().get_entry(index).data, data));
-  EXPECT_TRUE(std::ranges::equal(decode_snapshot(loaded.get_encoded_snapshot())->state, state));
+  EXPECT_TRUE(std::ranges::equal(decode_snapshot(loaded.get_encoded_snapshot().get_piece(0))->state, state));
   EXPECT_THAT(loaded.get_damaged_files(), testing::IsEmpty());
 }
 
@@ -129,7 +129,7 @@ TEST_F(RealFiles, directory_has_one_user) {
 
 TEST_F(RealFiles, failed_write_is_reported_with_its_path) {
   fs::create_directories(directory / "snapshot" / "child");
-  disk->submit_operation(DiskQueue::background, 1, ReplaceFile{"snapshot", std::make_shared<Bytes>(10)});
+  disk->submit_operation(DiskQueue::background, 1, ReplaceFile{"snapshot", Bytes(10)});
   EXPECT_THAT(wait_for_completion().error, testing::HasSubstr((directory / "snapshot").string()));
 }
 

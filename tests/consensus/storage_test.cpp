@@ -57,8 +57,10 @@ TEST_F(Storage, writes_the_pinned_format) {
                     std::back_inserter(segment));
   EXPECT_EQ(segment, parse_hex(segment_hex));
   SnapshotFileBuilder builder({{2, 40}, {1, {{5, "a:1", true}}}});
-  std::ranges::copy(std::string_view("ok"), std::back_inserter(builder.get_output()));
-  EXPECT_EQ(builder.finish_file(), parse_hex(version_3_snapshot_hex));
+  builder.append_state(Bytes{'o'});
+  builder.append_state({});
+  builder.append_state(Bytes{'k'});
+  EXPECT_EQ(builder.finish_file().copy_bytes(), parse_hex(version_3_snapshot_hex));
 }
 
 TEST_F(Storage, loads_the_pinned_format) {

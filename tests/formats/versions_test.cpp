@@ -19,6 +19,13 @@ struct Format {
   std::string layout;
 };
 
+struct StoredBackup {
+  Backup header;
+  Bytes snapshot;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.header, self.snapshot); }
+};
+
 /// A snapshot has private and raw records, which only its size reveals.
 Format describe_snapshot() {
   LogicScript script;
@@ -26,7 +33,7 @@ Format describe_snapshot() {
   script.apply_commands({make_tap(1, 1), CloseCommand{2, 1}, ReportStallsCommand{.boot_id = 10, .request_tick = 1}});
   const Bytes snapshot = script.state.save_snapshot();
   return {"logic_snapshot", std::to_string(decode_message<std::uint32_t>(snapshot).value()),
-          describe_layout<Session, RestoreBuffer, SiteDescriptor>() + std::to_string(snapshot.size())};
+          describe_layout<Session, SiteDescriptor>() + std::to_string(snapshot.size())};
 }
 
 std::vector<Format> list_formats() {
@@ -40,7 +47,8 @@ std::vector<Format> list_formats() {
       {"storage_records", std::to_string(encode_log_record(1, SegmentHeader{}).at(record_version_offset)),
        describe_layout<LogRecord, SnapshotView, IdentityFile, IncarnationFile, FoundingEntry>()},
       describe_snapshot(),
-      {"backup", std::to_string(encode_backup({}).at(backup_version_offset)), describe_layout<Backup>()}};
+      {"backup", std::to_string(encode_backup({}).copy_bytes().at(backup_version_offset)),
+       describe_layout<StoredBackup>()}};
   Format program{"program", PROGRAM_VERSION};
   for (const Format& format : formats) {
     program.layout += format.version + " ";

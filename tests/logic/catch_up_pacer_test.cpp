@@ -42,6 +42,43 @@ TEST(CatchUpPacer, large_live_entries_leave_a_quarter_of_the_shared_rate) {
   EXPECT_NEAR(sent_size, ticks_per_second * (entry.size() + CatchUpPacer::shared_size_per_entry / 4.0), entry.size());
 }
 
+/// Returns the bytes per second of a copy over a link that takes chunk_time for each chunk and its acknowledgement.
+double measure_copy_rate(Duration chunk_time) {
+  const Bytes entry(50'000);
+  const Bytes chunk(256U << 10U);
+  CatchUpPacer pacer;
+  TimePoint entry_time;
+  TimePoint request_time;
+  std::size_t copied_size = 0;
+  for (TimePoint now; now < TimePoint(10s); now = std::min(entry_time, request_time)) {
+    bool is_sent = false;
+    if (now >= entry_time) {
+      entry_time += tick_period;
+      EXPECT_TRUE(pacer.admit_message(now, {2}, entry));
+      pacer.record_entry(now, entry.size());
+      is_sent = !pacer.take_due_messages(now).empty();
+    } else {
+      pacer.record_copy_request(now, 1);
+      request_time = never;
+      is_sent = pacer.admit_message(now, {1}, chunk);
+    }
+    if (is_sent) {
+      pacer.record_transmission(now, 1, chunk.size());
+      request_time = now + chunk_time;
+      copied_size += chunk.size();
+    }
+  }
+  return static_cast<double>(copied_size) / 10;
+}
+
+TEST(CatchUpPacer, copy_takes_half_of_a_fast_link) {
+  EXPECT_NEAR(measure_copy_rate(2ms), 131e6 / 2 - ticks_per_second * 50'000.0, 1e6);
+}
+
+TEST(CatchUpPacer, copy_keeps_the_fixed_rate_on_a_slow_link) {
+  EXPECT_NEAR(measure_copy_rate(21ms), ticks_per_second * (50'000.0 + CatchUpPacer::shared_size_per_entry), 0.3e6);
+}
+
 TEST(CatchUpPacer, peers_share_one_rate_until_commits_stop) {
   constexpr std::size_t entry_size = 10'000;
   constexpr std::size_t message_size = 20'000;

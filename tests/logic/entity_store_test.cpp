@@ -183,7 +183,7 @@ TEST(EntityStoreSnapshot, keeps_overdue_timers_in_their_order) {
   store.save(writer);
   EntityStore copy(15'000);
   WireReader reader(snapshot);
-  ASSERT_TRUE(copy.load(reader));
+  ASSERT_TRUE(copy.load_part(reader));
   EXPECT_EQ(copy.get_hash(), store.get_hash());
   EXPECT_EQ(copy.take_due_timer(), game_entity_bit | 2U);
 }

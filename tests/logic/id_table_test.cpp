@@ -15,12 +15,12 @@ struct Record {
 };
 
 TEST(IdTableTest, agrees_with_a_map_through_insertions_and_erasures) {
-  // The small range keeps the table at a size at which probe sequences wrap around.
-  for (const std::uint64_t id_count : {12, 5000}) {
+  // The largest range splits buckets, and fills several chunks of records and buckets.
+  for (const std::uint64_t id_count : {12, 5000, 700'000}) {
     SeededRandom random(id_count);
     IdTable<Record> table;
     std::map<std::uint64_t, std::uint64_t> expected;
-    for (std::uint64_t step = 0; step < 100'000; ++step) {
+    for (std::uint64_t step = 0; step < 100'000 + id_count; ++step) {
       const std::uint64_t id = random() % id_count;
       const Record* record = table.find(id);
       ASSERT_EQ(record != nullptr, expected.contains(id)) << "step=" << step;

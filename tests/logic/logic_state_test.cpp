@@ -134,8 +134,9 @@ TEST_F(LogicStateTest, restore_renews_sessions_and_revives_no_tombstone) {
   apply_commands({join, CloseCommand{900, 1}});
   Backup backup = state.create_backup_header();
   backup.snapshot = state.save_snapshot();
-  ASSERT_TRUE(apply_commands({RestorePartCommand{.step = RestoreStep::replace, .data = encode_backup(backup)}})
-                  .is_world_replaced);
+  ASSERT_TRUE(
+      apply_commands({RestorePartCommand{.step = RestoreStep::replace, .data = encode_backup(backup).copy_bytes()}})
+          .is_world_replaced);
 
   apply_commands({join});
   EXPECT_EQ(find_session(900), nullptr) << "a delayed join must not open the session again";

@@ -4,7 +4,6 @@
 #include "logic/backup/backup_migration.h"
 #include "logic/consensus/storage_format.h"
 #include "logic/scoring_cluster.h"
-#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -64,7 +63,7 @@ class RestoreTest : public ScoringCluster {
   /// Its 300 parts take 5 s. Decoders ignore the trailing bytes.
   Backup take_padded_backup() {
     Backup backup = take_backup(*this);
-    backup.snapshot.resize(std::size_t{300} << 15U);
+    backup.snapshot.append_bytes(Bytes((std::size_t{300} << 15U) - backup.snapshot.size()));
     return backup;
   }
 
@@ -115,7 +114,7 @@ TEST_F(RestoreTest, jump_to_a_later_backup_postpones_the_timers_of_the_replaced_
   run_for(2s);
 
   LogicScript script;
-  script.state.restore_snapshot(nodes[0]->logic->get_replaced_world().value().snapshot);
+  script.state.restore_snapshot(nodes[0]->logic->get_replaced_world().value().snapshot.copy_bytes());
   script.apply_commands({}, 3400);
   EXPECT_NE(script.state.get_entities().find_entity(game_entity_bit | 1U), nullptr);
   script.apply_commands({}, 200);
@@ -280,41 +279,6 @@ TEST_F(RestoreTest, reaches_the_rate_that_the_default_timeout_assumes_between_di
   EXPECT_NE(get_status(0).last_restore_tick, 0U);
 }
 
-/// Decoding takes no virtual time, so each entry is charged for the encoded bytes that leave the restore buffer in it.
-TEST(LargeRestore, known_issue_no_entry_decodes_for_longer_than_the_edges_predict) {
-  constexpr Duration decoding_time_per_byte = 50ns;  // Measured: 20 s for 408 MB.
-  constexpr std::size_t entity_count = 250'000;
-  constexpr std::size_t part_size = 32U << 10U;
-  struct LargeWorldGame final : MarkerGame {
-    Entity open_session(World& world, api::SessionId, ByteView) const override {
-      for (std::size_t index = 1; index < entity_count; ++index) {
-        world.put_entity({.id = game_entity_bit | index, .position = {static_cast<std::int32_t>(100 * index), 0}});
-      }
-      return {};
-    }
-  };
-  const LargeWorldGame game;
-  LogicState source(game.get_profile(), game);
-  std::ignore = source.apply_entry({.tick = 1, .clock_epoch = 1, .commands = encode_commands({make_join(1, 1)})});
-  Backup backup = source.create_backup_header();
-  backup.snapshot = source.save_snapshot();
-  const Bytes file = encode_backup(backup);
-  RecordProperty("backup_size", std::to_string(file.size()));
-
-  LogicScript script;
-  const Bytes& buffer = script.state.get_restore_buffer().data;
-  Duration decoding_time_max{};
-  for (std::size_t offset = 0; offset < file.size(); offset += part_size) {
-    const ByteView part = ByteView(file).subspan(offset, std::min(part_size, file.size() - offset));
-    const RestoreStep step = offset + part.size() < file.size() ? RestoreStep::append : RestoreStep::replace;
-    const std::ptrdiff_t encoded_size = std::ssize(buffer) + std::ssize(part);
-    script.apply_commands({RestorePartCommand{1, 0, offset, step, Bytes(part.begin(), part.end())}});
-    decoding_time_max = std::max(decoding_time_max, decoding_time_per_byte * (encoded_size - std::ssize(buffer)));
-  }
-  ASSERT_EQ(script.state.get_entities().get_entity_count(), entity_count);
-  EXPECT_KNOWN_FAILURE(EXPECT_LE(decoding_time_max, get_tick_duration(prediction_tick_count_max)));
-}
-
 TEST_F(RestoreTest, requests_to_an_isolated_leader_have_no_effect_after_its_return) {
   const Backup backup = take_backup(*this);
   submit_operator_command(RegisterSiteCommand{{"site"}});
@@ -400,7 +364,7 @@ TEST_F(RestoreTest, refuses_another_game_and_newer_rules) {
 
 TEST_F(RestoreTest, malformed_snapshot_leaves_the_world_unchanged) {
   Backup backup = take_backup(*this);
-  backup.snapshot.resize(backup.snapshot.size() / 2);
+  backup.snapshot = backup.snapshot.copy_bytes(0, backup.snapshot.size() / 2);
   commit_tap();
   ASSERT_EQ(start_restore(backup), std::nullopt);
   run_for(1s);
@@ -410,11 +374,11 @@ TEST_F(RestoreTest, malformed_snapshot_leaves_the_world_unchanged) {
 }
 
 TEST_F(RestoreTest, damaged_file_is_refused) {
-  const Bytes file = encode_backup(take_backup(*this));
+  const Bytes file = encode_backup(take_backup(*this)).copy_bytes();
   Bytes flipped = file;
   flipped[file.size() / 2] ^= 1U;
   EXPECT_THAT([&] { std::ignore = decode_backup(flipped); }, ThrowsMessage<InputError>(HasSubstr("corrupt")));
-  EXPECT_THAT([&] { std::ignore = decode_backup(ByteView(file).first(file.size() - 1)); },
+  EXPECT_THAT([&] { std::ignore = decode_backup(Bytes(file.begin(), file.end() - 1)); },
               ThrowsMessage<InputError>(HasSubstr("truncated")));
   EXPECT_THAT([&] { std::ignore = decode_backup({}); }, ThrowsMessage<InputError>(HasSubstr("no twinrender backup")));
 }
@@ -423,7 +387,7 @@ TEST_F(RestoreTest, edge_cannot_submit_an_operators_command) {
   const Backup backup = take_backup(*this);
   submit_operator_command(RegisterSiteCommand{{"site"}});
   commit_tap();
-  client.submit_command(RestorePartCommand{.step = RestoreStep::replace, .data = encode_backup(backup)});
+  client.submit_command(RestorePartCommand{.step = RestoreStep::replace, .data = encode_backup(backup).copy_bytes()});
   client.submit_command(RemoveSiteCommand{"site"});
   client.submit_command(RegisterSiteCommand{{"other"}, boot_id.get_value() + 1});
   run_for(1s);

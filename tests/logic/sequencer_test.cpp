@@ -205,8 +205,8 @@ TEST_F(IndexedInputTest, inputs_reach_their_sessions_after_expiries_in_flight) {
 TEST_F(IndexedInputTest, inputs_do_not_reach_a_world_that_is_restored_in_flight) {
   Backup backup = state.create_backup_header();
   backup.snapshot = state.save_snapshot();
-  EXPECT_EQ(apply_all_inputs_behind(
-                {RestorePartCommand{.restore_id = 1, .step = RestoreStep::replace, .data = encode_backup(backup)}}),
+  EXPECT_EQ(apply_all_inputs_behind({RestorePartCommand{
+                .restore_id = 1, .step = RestoreStep::replace, .data = encode_backup(backup).copy_bytes()}}),
             0U);
 }
 

@@ -57,15 +57,15 @@ class BackupTest(ProcessFixture):
         return self.run_program("restore", self.backup_path, "--config", self.start_proxy(before_request),
                                 expected_statuses=(expected_status,))
 
-    def test_a_backup_above_the_size_limit_of_restore_fails_and_replaces_no_file(self) -> None:
+    def test_a_corrupt_backup_fails_and_replaces_no_file(self) -> None:
         self.start_cluster([1])
         self.run_command("backup", self.backup_path)
         contents = self.backup_path.read_bytes()
-        size_max = 512 << 20
-        config_path = self.start_proxy(lambda _: False, size_max + 1)
+        config_path = self.start_proxy(lambda _: False, len(contents) + 100_000)
         output = self.run_program("backup", self.backup_path, "--force", "--config", config_path,
-                                  expected_statuses=(1,))
-        self.assertRegex(output, f"size={size_max + 1}.* {size_max} .*cold copy")
+                                  expected_statuses=(2,))
+        self.assertIn("truncated or corrupt", output)
+        self.assertEqual(list(self.directory.glob("world.backup.*")), [])
         self.assertEqual(self.backup_path.read_bytes(), contents)
 
     def test_a_restore_replaces_the_world_and_can_be_undone(self) -> None:

@@ -1,13 +1,15 @@
 #include "logic/backup/backup_migration.h"
 
-#include "logic/state/logic_state.h"
+#include "logic/backup/restore_loader.h"
 
 namespace twinrender {
 
 Backup migrate_backup(Backup backup, const Game& game, RulesVersion rules_version, Tick tick) {
   LogicState state(game.get_profile(), game.get_logic());
   try {
-    state.restore_snapshot(backup.snapshot);
+    SnapshotLoader loader(state);
+    backup.snapshot.visit_pieces([&](ByteView piece) { loader.load_bytes(piece); });
+    loader.finish_loading();
   } catch (const InvariantError& error) {
     throw InputError(fmt::format("the backup is unreadable: {}", error.what()));
   }
@@ -19,7 +21,13 @@ Backup migrate_backup(Backup backup, const Game& game, RulesVersion rules_versio
     }
     backup.rules_version = rules_version;
   }
-  backup.snapshot = state.save_snapshot();
+  // No entry changes the state meanwhile, so the records are in order, and a node loads each as it arrives.
+  backup.snapshot = {};
+  Bytes part;
+  for (bool is_complete = false; !is_complete; part.clear()) {
+    is_complete = state.append_snapshot_part(part, true);
+    backup.snapshot.append_bytes(part);
+  }
   return backup;
 }
 

@@ -11,10 +11,11 @@ struct RestoreRequest {
   /// Random and nonzero. A repeated request with the same value restores only once.
   std::uint64_t restore_id = 0;
   bool should_retain_world = true;  ///< See RestoreStep.
-  Bytes backup_file;
+  ByteRope backup_file;
 };
 
-/// Submits a backup to the log in parts, and repeats each until the replica shows it.
+/// Submits a backup to the log in parts, and repeats each until the replica shows it. The parts grow for as long as
+/// they delay neither the commits nor the feeds.
 class RestoreSender {
  public:
   RestoreSender(const LogicState& state, RestoreRequest request, Tick backup_tick);
@@ -22,10 +23,12 @@ class RestoreSender {
   [[nodiscard]] std::uint64_t get_restore_id() const { return request_.restore_id; }
   /// Returns true once the log has accepted or refused this backup or another one.
   [[nodiscard]] bool is_finished() const { return state_.get_restore_buffer().restore_count != restore_count_; }
-  /// Returns the command that is due.
-  [[nodiscard]] std::optional<Command> take_command();
+  /// Returns the command that is due. feed_lag is that of the slowest node that serves edges.
+  [[nodiscard]] std::optional<Command> take_command(TimePoint now, TickCount feed_lag);
 
  private:
+  void adapt_part_size(Duration commit_latency, TickCount feed_lag);
+
   const LogicState& state_;
   RestoreRequest request_;
   Tick backup_tick_;
@@ -34,6 +37,9 @@ class RestoreSender {
   bool has_foreign_parts_;
   std::size_t committed_size_ = 0;
   Tick retry_tick_ = 0;
+  std::size_t part_size_;
+  std::optional<TimePoint> send_time_;  ///< Of the last part.
+  Duration commit_latency_min_ = Duration::max();
 };
 
 }  // namespace twinrender

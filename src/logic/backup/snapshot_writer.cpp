@@ -4,10 +4,7 @@ namespace twinrender {
 
 bool SnapshotWriter::append_log_snapshot_part(Bytes& output, Tick verified_tick) {
   if (!log_snapshot_tick_) {
-    // The log's snapshot must hold the current state, so it cannot wait for a backup.
-    while (target_ == Target::backup) {
-      append_backup_part();
-    }
+    check_invariant(can_start_log_snapshot(), "a snapshot cannot start at tick={}, during a backup", state_.get_tick());
     log_snapshot_tick_ = state_.get_tick();
     target_ = Target::log;
   }
@@ -37,13 +34,9 @@ void SnapshotWriter::advance_backup() {
     target_ = Target::backup;
   }
   if (target_ == Target::backup) {
-    append_backup_part();
-  }
-}
-
-void SnapshotWriter::append_backup_part() {
-  if (state_.append_snapshot_part(backup_->snapshot, true)) {
-    target_ = Target::none;
+    part_.clear();
+    target_ = state_.append_snapshot_part(part_, true) ? Target::none : Target::backup;
+    backup_.value().snapshot.append_bytes(part_);
   }
 }
 

@@ -10,7 +10,8 @@ class SnapshotWriter {
  public:
   explicit SnapshotWriter(LogicState& state) : state_(state) {}
 
-  /// See ReplicatedStateMachine::append_snapshot_part().
+  /// See ReplicatedStateMachine.
+  [[nodiscard]] bool can_start_log_snapshot() const { return target_ != Target::backup; }
   bool append_log_snapshot_part(Bytes& output, Tick verified_tick);
   /// Call it when the state is replaced by a snapshot. A requested backup starts again.
   void abandon_snapshots();
@@ -26,13 +27,12 @@ class SnapshotWriter {
   /// The state serializes one snapshot at a time.
   enum class Target : std::uint8_t { none, log, backup };
 
-  void append_backup_part();
-
   LogicState& state_;
   Target target_ = Target::none;
   std::optional<Tick> log_snapshot_tick_;
   bool is_backup_requested_ = false;
   std::optional<Backup> backup_;
+  Bytes part_;  ///< A buffer of advance_backup().
 };
 
 }  // namespace twinrender

@@ -46,6 +46,10 @@ class ReplicatedStateMachine {
   /// the snapshot holds the state at its first part. restore_snapshot() abandons it. A call may append nothing.
   virtual bool append_snapshot_part(Bytes& output) = 0;
   virtual void restore_snapshot(ByteView snapshot) = 0;
+  /// It may be false for a bounded number of entries.
+  [[nodiscard]] virtual bool can_start_snapshot() const { return true; }
+  /// The interval between snapshots grows with it.
+  [[nodiscard]] virtual std::size_t estimate_snapshot_size() const { return 0; }
   /// True while the state holds much temporary data. Only the log's size and replay time then make a snapshot due.
   [[nodiscard]] virtual bool should_postpone_snapshot() const { return false; }
   /// Returns the processing time that this process has spent on entries, as far as a replay would spend it again.

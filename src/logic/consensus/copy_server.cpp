@@ -18,16 +18,16 @@ CopyReply CopyServer::serve_request(TimePoint now, NodeId requester_id, const Co
   }
   Copy& copy = copies_[requester_id];
   // A duplicate of the first request must not replace the snapshot that the requester has begun.
-  if (!copy.snapshot || copy.retained_index < log.get_base_index()) {
-    copy = {now, log.get_snapshot_position().index, store_.share_encoded_snapshot()};
+  if (copy.snapshot.empty() || copy.retained_index < log.get_base_index()) {
+    copy = {now, log.get_snapshot_position().index, store_.get_encoded_snapshot()};
   }
   copy.request_time = now;
-  const ByteView snapshot = *copy.snapshot;
+  const ByteRope& snapshot = copy.snapshot;
   const bool is_continued = request.snapshot_index == copy.retained_index && request.snapshot_offset < snapshot.size();
   const std::size_t offset = is_continued ? request.snapshot_offset : 0;
-  const std::size_t size = std::min(MemoryLog::batch_size_limit, snapshot.size() - offset);
-  reply.content =
-      SnapshotChunk{copy.retained_index, offset, offset + size == snapshot.size(), snapshot.subspan(offset, size)};
+  chunk_.clear();
+  const std::size_t size = snapshot.copy_to(chunk_, offset, MemoryLog::batch_size_limit);
+  reply.content = SnapshotChunk{copy.retained_index, offset, offset + size == snapshot.size(), chunk_};
   return reply;
 }
 
@@ -45,7 +45,7 @@ void CopyServer::record_replication(TimePoint now, NodeId peer_id, LogIndex matc
 
 LogIndex CopyServer::update_retained_index(TimePoint now, LogIndex snapshot_index) {
   const MemoryLog& log = store_.get_log();
-  const ByteView snapshot = store_.get_encoded_snapshot();
+  const ByteRope& snapshot = store_.get_encoded_snapshot();
   // A peer that receives the snapshot faster than the log grows falls behind by less than its size, and by as much
   // again while it stores and loads it. A slower one can never catch up.
   const std::size_t retained_size_max = limits_.retained_size + 2 * snapshot.size();

@@ -34,12 +34,13 @@ class CopyServer {
     TimePoint request_time;
     /// The requester needs the entries after it.
     LogIndex retained_index = 0;
-    std::shared_ptr<const Bytes> snapshot;  ///< At retained_index, or null once the requester asks for entries.
+    ByteRope snapshot;  ///< At retained_index, or empty once the requester asks for entries.
   };
 
   const LogStore& store_;
   RetentionLimits limits_;
   std::map<NodeId, Copy> copies_;
+  Bytes chunk_;  ///< The data of the last reply.
 };
 
 }  // namespace twinrender

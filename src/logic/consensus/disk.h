@@ -7,7 +7,7 @@
 #include <variant>
 #include <vector>
 
-#include "twinrender/types.h"
+#include "logic/byte_rope.h"
 
 namespace twinrender {
 
@@ -38,7 +38,7 @@ struct AppendToFile {
 /// Creates or replaces a file atomically.
 struct ReplaceFile {
   std::string name;
-  std::shared_ptr<const Bytes> data;
+  ByteRope data;
   /// Lets the disk append bytes with which Disk::is_copied_file() tells this file from its copies.
   bool has_origin_stamp = false;
 };

@@ -14,6 +14,10 @@ constexpr std::size_t segment_count_spread = 8;
 /// So do expensive entries. The members' limits differ, like their phases.
 constexpr Duration apply_time_limit = 1s;
 constexpr Duration apply_time_step = 50ms;
+/// For a large state, all three limits grow with its size. Snapshots then write at most 8 MB/s or as much as the log
+/// does, and a restart's replay takes up to about three times as long as loading the snapshot.
+constexpr std::size_t snapshot_size_per_entry = std::size_t{128} << 10U;
+constexpr Duration apply_time_per_snapshot_byte = 10ns;
 /// A restart also replays the entries that are applied during a snapshot, so expensive ones make it finish earlier.
 constexpr Duration apply_time_per_part = 5ms;
 constexpr std::size_t applied_size_limit = std::size_t{128} << 10U;
@@ -24,7 +28,8 @@ void EntryApplier::apply_entries(TimePoint now) {
   const MemoryLog& log = context_.log;
   const LogIndex last_index = log.get_commit_index();
   if (applied_position_.index < log.get_snapshot_position().index) {
-    const SnapshotView snapshot = decode_snapshot(context_.store.get_encoded_snapshot()).value();
+    Bytes buffer;
+    const SnapshotView snapshot = decode_snapshot(context_.store.get_encoded_snapshot().flatten(buffer)).value();
     partial_snapshot_.reset();
     state_machine_.restore_snapshot(snapshot.state);
     applied_position_ = snapshot.position;
@@ -86,7 +91,10 @@ bool EntryApplier::append_due_parts(PartialSnapshot& snapshot) {
   const Duration total_apply_time = state_machine_.get_total_apply_time();
   const Duration apply_time = total_apply_time - std::exchange(snapshot.last_part_apply_time, total_apply_time);
   for (std::int64_t count = std::max<std::int64_t>(apply_time / apply_time_per_part, 1); count > 0; --count) {
-    if (state_machine_.append_snapshot_part(snapshot.builder.get_output())) {
+    part_.clear();
+    const bool is_complete = state_machine_.append_snapshot_part(part_);
+    snapshot.builder.append_state(part_);
+    if (is_complete) {
       return true;
     }
   }
@@ -98,18 +106,26 @@ bool EntryApplier::is_snapshot_due() const {
   const MemoryLog& log = context_.log;
   const LogIndex snapshot_index = log.get_snapshot_position().index;
   const LogIndex index = applied_position_.index;
-  if (index <= snapshot_index || index > log.get_commit_index() || !context_.store.is_snapshot_durable()) {
+  if (index <= snapshot_index || index > log.get_commit_index() || !context_.store.is_snapshot_durable() ||
+      !state_machine_.can_start_snapshot()) {
     return false;
   }
   const Membership& members = log.get_latest_members();
   const std::size_t rank = std::ranges::find(members, context_.settings.node_id, &Member::id) - members.begin();
   const std::uint64_t interval = context_.settings.snapshot_interval_entry_count;
   const std::uint64_t phase = interval / members.size() * rank;
-  const bool has_interval_ended = (index + phase) / interval > (snapshot_index + phase) / interval;
+  const std::size_t size = state_machine_.estimate_snapshot_size();
+  const std::size_t spread = rank % segment_count_spread;
+  // A phase within an interval that grows would shift, so the limits of a large state differ between the members.
+  const std::size_t spread_size = size + size / (2 * segment_count_spread) * spread;
+  const bool has_interval_ended = (index + phase) / interval > (snapshot_index + phase) / interval &&
+                                  index - snapshot_index >= spread_size / snapshot_size_per_entry;
   return (has_interval_ended && !state_machine_.should_postpone_snapshot()) ||
          state_machine_.get_total_apply_time() - snapshot_apply_time_ >=
-             apply_time_limit + apply_time_step * static_cast<int>(rank % segment_count_spread) ||
-         context_.store.get_segment_count_since_snapshot() >= segment_count_limit + rank % segment_count_spread;
+             std::max(apply_time_limit + apply_time_step * static_cast<int>(spread),
+                      apply_time_per_snapshot_byte * static_cast<std::int64_t>(spread_size)) ||
+         context_.store.get_segment_count_since_snapshot() >=
+             std::max(segment_count_limit + spread, spread_size / log_segment_size);
 }
 
 }  // namespace twinrender

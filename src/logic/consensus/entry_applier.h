@@ -50,6 +50,7 @@ class EntryApplier {
   ReplicatedStateMachine& state_machine_;
   LogPosition applied_position_;
   std::optional<PartialSnapshot> partial_snapshot_;
+  Bytes part_;                      ///< A buffer of append_due_parts().
   Duration snapshot_apply_time_{};  ///< The state machine's total at the start of the last snapshot.
   TimePoint deadline_ = never;
   LogIndex postponed_index_ = 0;  ///< The commit index at an early stop, or 0.

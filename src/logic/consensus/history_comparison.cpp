@@ -103,7 +103,8 @@ std::uint64_t compute_state_hash(const LogStore& store, const ReplicatedStateMac
       entries.push_back(entry.data);
     }
   }
-  const SnapshotView snapshot = decode_snapshot(store.get_encoded_snapshot()).value_or(SnapshotView{});
+  Bytes buffer;
+  const SnapshotView snapshot = decode_snapshot(store.get_encoded_snapshot().flatten(buffer)).value_or(SnapshotView{});
   return state_machine.compute_replay_hash(snapshot.state, entries);
 }
 

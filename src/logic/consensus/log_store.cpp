@@ -21,7 +21,7 @@ LogStore::LogStore(Disk& disk) : disk_(disk) {
   if (std::ranges::find(names, snapshot_file_name) != names.end()) {
     load_snapshot();
     if (!damaged_files_.empty()) {
-      damaged_copies_.push_back({"damaged-snapshot", std::exchange(encoded_snapshot_, std::make_shared<Bytes>())});
+      damaged_copies_.push_back({"damaged-snapshot", std::exchange(encoded_snapshot_, {})});
     }
   }
   if (std::optional<IncarnationFile> incarnation = read_incarnation_file(disk_)) {
@@ -42,7 +42,7 @@ LogStore::LogStore(Disk& disk) : disk_(disk) {
     }
   }
   if (damaged_segment) {
-    damaged_copies_.push_back({"damaged-log", std::make_shared<Bytes>(std::move(*damaged_segment))});
+    damaged_copies_.push_back({"damaged-log", std::move(*damaged_segment)});
   }
   term_ = std::max(term_, log_.get_last_position().term);
   durable_index_ = log_.get_last_index();
@@ -93,7 +93,7 @@ void LogStore::find_missing_files() {
     missing_files_ = fmt::format("log segment {}", format_segment_name(identity_file_segment_number_));
   } else if (last_readable_segment_number_ < identity_file_segment_number_) {
     missing_files_ = fmt::format("every record of log segment {}", format_segment_name(identity_file_segment_number_));
-  } else if (segments_.empty() && !encoded_snapshot_->empty()) {
+  } else if (segments_.empty() && !encoded_snapshot_.empty()) {
     missing_files_ = "every log segment";
   } else if (log_.get_last_index() < written_index_ && !is_written_entry_obsolete_) {
     missing_files_ = fmt::format("the snapshot or the log segment with entry {}", log_.get_last_index() + 1);
@@ -105,15 +105,15 @@ void LogStore::compute_fingerprint() {
     fingerprint_ = crc64_ecma_refl(fingerprint_, bytes.data(), bytes.size());
   };
   add_bytes(encode_message(log_.get_last_position()));
-  add_bytes(*encoded_snapshot_);
+  encoded_snapshot_.visit_pieces(add_bytes);
   for (LogIndex index = log_.get_base_index() + 1; index <= log_.get_last_index(); ++index) {
     add_bytes(encode_message(log_.get_entry(index)));
   }
 }
 
 void LogStore::load_snapshot() {
-  encoded_snapshot_ = std::make_shared<Bytes>(disk_.read_file(snapshot_file_name));
-  if (const std::optional<SnapshotView> snapshot = decode_snapshot(*encoded_snapshot_)) {
+  encoded_snapshot_ = disk_.read_file(snapshot_file_name);
+  if (const std::optional<SnapshotView> snapshot = decode_snapshot(encoded_snapshot_.get_piece(0))) {
     log_.compact_to(*snapshot, 0);
   } else {
     damaged_files_.emplace_back(snapshot_file_name);
@@ -184,18 +184,17 @@ void LogStore::set_identity(const NodeIdentity& identity) {
 
 void LogStore::put_incarnation(const IncarnationFile& incarnation) {
   incarnation_ = incarnation;
-  auto file = std::make_shared<Bytes>(encode_incarnation_file(incarnation));
-  submit_operation(DiskQueue::log, ReplaceFile{incarnation_file_name, std::move(file)});
+  submit_operation(DiskQueue::log, ReplaceFile{incarnation_file_name, encode_incarnation_file(incarnation)});
 }
 
 void LogStore::discard_log() {
   for (const Segment& segment : std::exchange(segments_, {})) {
     submit_operation(DiskQueue::log, RemoveFile{format_segment_name(segment.number)});
   }
-  if (!encoded_snapshot_->empty()) {
+  if (!encoded_snapshot_.empty()) {
     submit_operation(DiskQueue::log, RemoveFile{snapshot_file_name});
   }
-  encoded_snapshot_ = std::make_shared<Bytes>();
+  encoded_snapshot_ = {};
   log_ = {};
   term_ = durable_index_ = segment_count_since_snapshot_ = 0;
 }
@@ -227,7 +226,7 @@ void LogStore::write_last_entry() {
   segments_.back().index_max = std::max(segments_.back().index_max, index);
 }
 
-void LogStore::put_snapshot(const SnapshotView& snapshot, Bytes&& encoded_snapshot, std::size_t trailing_count) {
+void LogStore::put_snapshot(const SnapshotView& snapshot, ByteRope encoded_snapshot, std::size_t trailing_count) {
   const bool has_last_entry = log_.has_entry(snapshot.position, snapshot.link.hash);
   if (!has_last_entry || snapshot.position.index > durable_index_ + trailing_count) {
     position_before_copy_ = get_durable_position();
@@ -237,7 +236,7 @@ void LogStore::put_snapshot(const SnapshotView& snapshot, Bytes&& encoded_snapsh
     durable_index_ = snapshot.position.index;
   }
   log_.compact_to(snapshot, trailing_count);
-  encoded_snapshot_ = std::make_shared<Bytes>(std::move(encoded_snapshot));
+  encoded_snapshot_ = std::move(encoded_snapshot);
   snapshot_sequence_ = submit_operation(DiskQueue::background, ReplaceFile{snapshot_file_name, encoded_snapshot_});
   start_segment(log_.get_last_index());
   segment_count_since_snapshot_ = 0;
@@ -260,7 +259,7 @@ void LogStore::handle_completion(const DiskCompletion& completion) {
     if (identity_.cluster_id != 0 && is_identity_durable() &&
         durable_counter_.segment_number > identity_file_segment_number_) {
       identity_file_segment_number_ = durable_counter_.segment_number;
-      auto file = std::make_shared<Bytes>(encode_identity_file({identity_, identity_file_segment_number_}));
+      Bytes file = encode_identity_file({identity_, identity_file_segment_number_});
       submit_operation(DiskQueue::background,
                        ReplaceFile{.name = identity_file_name, .data = std::move(file), .has_origin_stamp = true});
     }

@@ -28,8 +28,7 @@ class LogStore {
   [[nodiscard]] std::uint64_t get_fingerprint() const { return fingerprint_; }
   [[nodiscard]] Term get_term() const { return term_; }
   /// Returns the contents of the snapshot file, or nothing.
-  [[nodiscard]] ByteView get_encoded_snapshot() const { return *encoded_snapshot_; }
-  [[nodiscard]] std::shared_ptr<const Bytes> share_encoded_snapshot() const { return encoded_snapshot_; }
+  [[nodiscard]] const ByteRope& get_encoded_snapshot() const { return encoded_snapshot_; }
   [[nodiscard]] std::size_t get_segment_count_since_snapshot() const { return segment_count_since_snapshot_; }
   /// Returns the files that failed their checksum when they were loaded.
   [[nodiscard]] const std::vector<std::string>& get_damaged_files() const { return damaged_files_; }
@@ -70,7 +69,7 @@ class LogStore {
   /// Removes the entries after index, which is above the base index. Of those, only barriers may be committed.
   void truncate_log(LogIndex index);
   /// snapshot describes encoded_snapshot. See MemoryLog::compact_to() for trailing_count.
-  void put_snapshot(const SnapshotView& snapshot, Bytes&& encoded_snapshot, std::size_t trailing_count);
+  void put_snapshot(const SnapshotView& snapshot, ByteRope encoded_snapshot, std::size_t trailing_count);
   /// Throws DiskError if completion has an error.
   void handle_completion(const DiskCompletion& completion);
 
@@ -115,7 +114,7 @@ class LogStore {
   IncarnationFile incarnation_;
   std::uint64_t fingerprint_ = 0;
   Term term_ = 0;
-  std::shared_ptr<const Bytes> encoded_snapshot_ = std::make_shared<Bytes>();
+  ByteRope encoded_snapshot_;
   std::vector<std::string> damaged_files_;
   /// They wait for the first write, since the directory may still prove foreign.
   std::vector<ReplaceFile> damaged_copies_;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <isa-l/crc.h>
+#include <zlib.h>
 
 #include <algorithm>
 #include <array>
@@ -42,9 +43,15 @@ Bytes start_record(const auto& payload, std::size_t data_size, std::uint8_t vers
   return output;
 }
 
-void finish_record(SegmentNumber salt, Bytes& record) {
+/// The body continues after record with remainder_size bytes, whose own checksum is remainder_checksum.
+void finish_record(SegmentNumber salt, Bytes& record, std::size_t remainder_size = 0,
+                   std::uint32_t remainder_checksum = 0) {
   const ByteView body = ByteView(record).subspan(sizeof(RecordHeader));
-  const RecordHeader header{record_marker, compute_checksum(salt, body), static_cast<std::uint32_t>(body.size())};
+  RecordHeader header{record_marker, compute_checksum(salt, body),
+                      static_cast<std::uint32_t>(body.size() + remainder_size)};
+  if (remainder_size > 0) {
+    header.checksum = crc32_combine64(header.checksum, remainder_checksum, static_cast<z_off64_t>(remainder_size));
+  }
   std::memcpy(record.data(), &header, sizeof header);
 }
 
@@ -190,21 +197,28 @@ Bytes encode_incarnation_file(const IncarnationFile& file) {
 }
 
 SnapshotFileBuilder::SnapshotFileBuilder(const SnapshotView& snapshot)
-    : file_(start_record(SnapshotView{snapshot.position, snapshot.membership}, 0)),
+    : header_(start_record(SnapshotView{snapshot.position, snapshot.membership}, 0)),
       description_{.term_starts = snapshot.term_starts, .link = snapshot.link} {
   // The empty state's length is the last byte.
-  file_.resize(file_.size() - 1 + padded_length_size);
-  state_offset_ = file_.size();
+  header_.pop_back();
 }
 
-Bytes SnapshotFileBuilder::finish_file() {
-  std::size_t length = file_.size() - state_offset_;
-  for (std::size_t offset = state_offset_ - padded_length_size; offset < state_offset_; ++offset, length >>= 7U) {
-    file_[offset] = (length & 0x7FU) | (offset + 1 < state_offset_ ? 0x80U : 0U);
+void SnapshotFileBuilder::append_state(ByteView part) {
+  remainder_checksum_ = compute_checksum(remainder_checksum_, part);
+  remainder_.append_bytes(part);
+}
+
+ByteRope SnapshotFileBuilder::finish_file() {
+  for (std::size_t length = remainder_.size(), count = 1; count <= padded_length_size; ++count, length >>= 7U) {
+    header_.push_back((length & 0x7FU) | (count < padded_length_size ? 0x80U : 0U));
   }
-  append_snapshot_trailer(file_, description_);
-  finish_record(whole_file_salt, file_);
-  return std::move(file_);
+  Bytes trailer;
+  append_snapshot_trailer(trailer, description_);
+  append_state(trailer);
+  finish_record(whole_file_salt, header_, remainder_.size(), remainder_checksum_);
+  ByteRope file(std::move(header_));
+  file.append_rope(remainder_);
+  return file;
 }
 
 SegmentContents decode_segment(SegmentNumber number, ByteView file) {

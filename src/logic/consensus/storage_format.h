@@ -81,18 +81,19 @@ struct SegmentContents {
 [[nodiscard]] Bytes encode_identity_file(const IdentityFile& file);
 [[nodiscard]] Bytes encode_incarnation_file(const IncarnationFile& file);
 
-/// Encodes a snapshot whose state is appended in parts, without a copy.
+/// Encodes a snapshot whose state arrives in parts. No call takes time in proportion to the whole state.
 class SnapshotFileBuilder {
  public:
   /// Ignores snapshot.state.
   explicit SnapshotFileBuilder(const SnapshotView& snapshot);
 
-  [[nodiscard]] Bytes& get_output() { return file_; }
-  [[nodiscard]] Bytes finish_file();
+  void append_state(ByteView part);
+  [[nodiscard]] ByteRope finish_file();
 
  private:
-  Bytes file_;
-  std::size_t state_offset_ = 0;
+  Bytes header_;  ///< What precedes the state.
+  ByteRope remainder_;
+  std::uint32_t remainder_checksum_ = 0;
   SnapshotView description_;  ///< Only what follows the state.
 };
 

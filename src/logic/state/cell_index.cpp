@@ -20,8 +20,8 @@ std::span<const EntityId> CellIndex::get_entity_ids(CellKey key) {
   if (!toggled_ids_.empty()) {
     merge_toggled_ids(key);
   }
-  const auto cell = cells_.find(key);
-  return cell != cells_.end() ? std::span(cell->second) : std::span<const EntityId>{};
+  const CellRecord* cell = cells_.find(key);
+  return cell != nullptr ? std::span(cell->entity_ids) : std::span<const EntityId>{};
 }
 
 void CellIndex::flush_changes() {
@@ -35,18 +35,20 @@ void CellIndex::queue_change(const Change& change) {
   if (changes_.size() == change_batch_size) {
     apply_changes();
   }
-  cells_.prefetch(change.key);
+  cells_.prefetch_slot(change.key);
   changes_.push_back(change);
 }
 
 void CellIndex::apply_changes() {
+  cells_.prefetch_records(std::views::transform(changes_, &Change::key));
   for (const Change& change : changes_) {
-    if (const auto cell = cells_.find(change.key); cell != cells_.end()) {
-      prefetch_span(std::span(cell->second).first(std::min(cell->second.size(), prefetched_id_count_max)));
+    if (const CellRecord* cell = cells_.find(change.key)) {
+      prefetch_span(std::span(cell->entity_ids).first(std::min(cell->entity_ids.size(), prefetched_id_count_max)));
     }
   }
   for (const auto& [key, id, is_addition] : changes_) {
-    std::vector<EntityId>& ids = cells_[key];
+    CellRecord* cell = cells_.find(key);
+    std::vector<EntityId>& ids = (cell != nullptr ? *cell : cells_.insert({key})).entity_ids;
     if (ids.size() > direct_change_id_count_max) {
       std::vector<EntityId>& toggled_ids = toggled_ids_[key];
       toggled_ids.push_back(id);
@@ -78,13 +80,14 @@ void CellIndex::merge_toggled_ids(CellKey key) {
   for (const EntityId id : node.mapped()) {
     !changed_ids.empty() && changed_ids.back() == id ? changed_ids.pop_back() : changed_ids.push_back(id);
   }
+  std::vector<EntityId>& stored_ids = cells_.find(key)->entity_ids;
   std::vector<EntityId> ids;
-  ids.reserve(cells_[key].size() + changed_ids.size());
-  std::ranges::set_symmetric_difference(cells_[key], changed_ids, std::back_inserter(ids));
+  ids.reserve(stored_ids.size() + changed_ids.size());
+  std::ranges::set_symmetric_difference(stored_ids, changed_ids, std::back_inserter(ids));
   if (ids.empty()) {
     cells_.erase(key);
   } else {
-    cells_[key] = std::move(ids);
+    stored_ids = std::move(ids);
   }
 }
 

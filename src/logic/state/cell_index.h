@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "logic/state/id_table.h"
 #include "world/grid.h"
 
 namespace twinrender {
@@ -26,12 +27,17 @@ class CellIndex {
     bool is_addition = false;
   };
 
+  struct CellRecord {
+    CellKey id = 0;
+    std::vector<EntityId> entity_ids;
+  };
+
   void queue_change(const Change& change);
   void apply_changes();
   void merge_toggled_ids(CellKey key);
 
   /// Only the cells that are not empty.
-  absl::flat_hash_map<CellKey, std::vector<EntityId>> cells_;
+  IdTable<CellRecord> cells_;
   std::vector<Change> changes_;
   /// The ids that have entered or left each large cell since its last merge, once per change.
   absl::flat_hash_map<CellKey, std::vector<EntityId>> toggled_ids_;

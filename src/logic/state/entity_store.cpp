@@ -156,7 +156,7 @@ void EntityStore::store_timer(Timer timer) {
 }
 
 void EntityStore::postpone_timers(TickCount tick_count) {
-  const std::span<const Timer> timers = timers_.get_records();
+  const auto timers = timers_.get_records();
   for (const Timer& timer : std::vector(timers.begin(), timers.end())) {
     // A game may use the highest tick for a timer that is never due.
     store_timer({timer.id, std::max<Tick>(timer.tick, timer.tick + tick_count)});
@@ -236,22 +236,15 @@ void EntityStore::start_snapshot() {
   timers_.start_snapshot();
 }
 
-bool EntityStore::load(WireReader& reader) {
-  reader(tick_);
-  const std::optional<std::vector<Entity>> entities = SnapshotTable<Entity>::read_records(reader);
-  const std::optional<std::vector<Timer>> timers = SnapshotTable<Timer>::read_records(reader);
-  if (!entities || !timers) {
-    return false;
-  }
-  for (const Entity& entity : *entities) {
-    store_entity(entity);
-  }
-  changes_ = {};
-  moves_ = std::vector<EntityMove>();
-  for (const Timer& timer : *timers) {
-    store_timer(timer);
-  }
-  return get_entity_count() == entities->size();
+bool EntityStore::load_part(WireReader& reader) {
+  const auto load_entity = [this](const Entity& entity) {
+    check_invariant(find_entity(entity.id) == nullptr, "the snapshot's entity id={} is repeated", entity.id);
+    hash_ += hash_entity(entity);
+    entities_.insert(entity);
+    cell_index_.add_entity(grid_.get_cell_key(entity.position), entity.id);
+  };
+  return entities_.load_part(reader, load_entity, tick_) &&
+         timers_.load_part(reader, [this](Timer timer) { store_timer(timer); });
 }
 
 }  // namespace twinrender

@@ -89,8 +89,10 @@ class EntityStore {
   bool append_snapshot_part(Bytes& output) {
     return entities_.append_snapshot_part(output) && timers_.append_snapshot_part(output);
   }
-  /// Requires an empty store. Returns false if the data is malformed.
-  [[nodiscard]] bool load(WireReader& reader);
+  [[nodiscard]] bool load_part(WireReader& reader);
+  [[nodiscard]] std::size_t estimate_snapshot_size() const {
+    return entities_.estimate_snapshot_size() + timers_.estimate_snapshot_size();
+  }
 
  private:
   struct Timer {

@@ -76,25 +76,6 @@ using Version3Command = std::variant<
                  &RestorePartCommand::offset, &RestorePartCommand::step, &RestorePartCommand::data>,
     StoredStallReport>;
 
-struct Version2Session : Session {
-  static void visit_fields(Version2Session& self, WireReader& visit) {
-    visit(self.id, self.activity_entry_number, self.highest_epoch, self.instances, self.inputs);
-  }
-};
-
-struct Version3Session : Session {
-  static void visit_fields(Version3Session& self, WireReader& visit) {
-    visit(self.id, self.activity_entry_number, self.highest_epoch, self.instances, self.inputs, self.incarnation_id,
-          self.incarnation_number);
-  }
-};
-
-template <typename StoredSession>
-std::optional<std::vector<Session>> convert_sessions(WireReader& reader) {
-  const auto sessions = SnapshotTable<StoredSession>::read_records(reader);
-  return sessions ? std::optional(std::vector<Session>(sessions->begin(), sessions->end())) : std::nullopt;
-}
-
 template <typename StoredCommand>
 bool try_migrate_commands(ByteView records, Bytes& commands) {
   commands.clear();
@@ -151,14 +132,14 @@ SiteLease read_version_3_lease(WireReader& reader) {
   return {owner.command, is_removed};
 }
 
-std::optional<std::vector<Session>> read_sessions(WireReader& reader, std::uint32_t snapshot_version) {
-  switch (snapshot_version) {
-    case 2:
-      return convert_sessions<Version2Session>(reader);
-    case 3:
-      return convert_sessions<Version3Session>(reader);
-    default:
-      return SnapshotTable<Session>::read_records(reader);
+void read_session(WireReader& reader, Session& session, std::uint32_t snapshot_version) {
+  if (snapshot_version >= 4) {
+    reader(session);
+    return;
+  }
+  reader(session.id, session.activity_entry_number, session.highest_epoch, session.instances, session.inputs);
+  if (snapshot_version == 3) {
+    reader(session.incarnation_id, session.incarnation_number);
   }
 }
 

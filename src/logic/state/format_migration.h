@@ -6,12 +6,15 @@
 
 namespace twinrender {
 
+/// read_snapshot_format() needs only this many bytes.
+inline constexpr std::size_t snapshot_prefix_size = sizeof(std::uint32_t) + sizeof(FormatVersion);
+
 /// Returns the FormatVersion that a snapshot of any release needs, or 0 if it is older than version 7.
 [[nodiscard]] FormatVersion read_snapshot_format(ByteView snapshot);
 /// Reads a lease of a snapshot of version 3 to 6.
 [[nodiscard]] SiteLease read_version_3_lease(WireReader& reader);
-/// Reads the session table of a snapshot of any version. Returns nothing if it is malformed.
-[[nodiscard]] std::optional<std::vector<Session>> read_sessions(WireReader& reader, std::uint32_t snapshot_version);
+/// Reads a session of a snapshot of any version.
+void read_session(WireReader& reader, Session& session, std::uint32_t snapshot_version);
 /// Decodes a log entry of version 2 or later. The result may point into both arguments. Returns nothing if it is
 /// malformed.
 [[nodiscard]] std::optional<TickEntry> decode_entry(ByteView encoding, Bytes& migrated_commands);

@@ -1,68 +1,75 @@
 #pragma once
 
-#include <absl/hash/hash.h>
-
+#include <array>
+#include <bit>
 #include <cstdint>
-#include <ranges>
-#include <span>
 #include <utility>
 
-#include "logic/state/huge_page_allocator.h"
+#include "logic/state/chunked_vector.h"
+#include "protocol/errors.h"
 #include "protocol/prefetch.h"
+#include "world/state_hash.h"
 
 namespace twinrender {
 
 /// A dense array of records with a hash index on their member `id`. A lookup takes two cache misses, each of which can
 /// be prefetched. The order of the records follows from the sequence of insertions and erasures alone.
-/// A pointer to a record is valid until the next insertion or erasure.
+/// A pointer to a record is valid until the next insertion or erasure. The const functions write nothing.
+///
+/// The index uses linear hashing: it grows by splitting one bucket at a time, so no insertion rehashes the table.
 template <typename Record>
 class IdTable {
  public:
-  [[nodiscard]] std::span<const Record> get_records() const { return records_; }
+  static constexpr std::size_t record_count_max = 1U << 30U;
+
+  IdTable() { buckets_.push_back({}); }
+
+  /// Returns a random-access range.
+  [[nodiscard]] auto get_records() const { return records_.get_values(); }
 
   [[nodiscard]] const Record* find(std::uint64_t id) const {
-    const Slot& slot = slots_[find_slot(id)];
+    const Slot& slot = find_slot(id);
     return slot.hash == 0 ? nullptr : &records_[slot.record_index];
   }
   [[nodiscard]] Record* find(std::uint64_t id) { return const_cast<Record*>(std::as_const(*this).find(id)); }
+  /// Requires that id is present.
+  [[nodiscard]] std::uint32_t get_index(std::uint64_t id) const { return find_slot(id).record_index; }
 
   /// Requires that record.id is absent.
   Record& insert(Record record) {
-    if (2 * records_.size() >= slots_.size()) {
-      for (const Slot& slot : std::exchange(slots_, HugePageVector<Slot>(2 * slots_.size()))) {
-        if (slot.hash != 0) {
-          insert_slot(slot);
-        }
-      }
+    if (records_.size() >= buckets_.size() * mean_bucket_load) {
+      split_bucket();
     }
-    if (records_.size() == large_record_count) {
-      records_.reserve(reserved_record_count);
-    }
-    insert_slot({compute_hash(record.id), static_cast<std::uint32_t>(records_.size())});
-    return records_.emplace_back(std::move(record));
+    const std::uint32_t hash = compute_hash(record.id);
+    insert_slot(buckets_[get_bucket_index(hash)], {hash, static_cast<std::uint32_t>(records_.size())});
+    return records_.push_back(std::move(record));
   }
 
   /// Requires that id is present. The last record moves into its position.
   void erase(std::uint64_t id) {
-    const std::size_t slot_index = find_slot(id);
-    const std::uint32_t record_index = slots_[slot_index].record_index;
-    if (record_index + 1 < records_.size()) {
-      slots_[find_slot(records_.back().id)].record_index = record_index;
-      records_[record_index] = std::move(records_.back());
+    const Slot& slot = find_slot(id);
+    if (slot.record_index + 1 < records_.size()) {
+      const_cast<Slot&>(find_slot(records_.back().id)).record_index = slot.record_index;
+      records_[slot.record_index] = std::move(records_.back());
     }
     records_.pop_back();
-    erase_slot(slot_index);
+    Bucket& bucket = buckets_[get_bucket_index(slot.hash)];
+    erase_slot(bucket, &slot - bucket.data());
+  }
+
+  [[gnu::always_inline]] void prefetch_slot(std::uint64_t id) const {
+    const std::uint32_t hash = compute_hash(id);
+    __builtin_prefetch(&buckets_[get_bucket_index(hash)][wrap_index(hash)]);
   }
 
   /// Starts loading the records of the ids that are present. The cache misses of each loop overlap.
   [[gnu::always_inline]] void prefetch_records(const std::ranges::range auto& ids) const {
     for (const std::uint64_t id : ids) {
-      __builtin_prefetch(&slots_[wrap_index(compute_hash(id))]);
+      prefetch_slot(id);
     }
     for (const std::uint64_t id : ids) {
       const std::uint32_t hash = compute_hash(id);
-      if (const Slot& slot = slots_[probe(hash, [&](const Slot& other) { return other.hash == hash; })];
-          slot.hash != 0) {
+      if (const Slot& slot = probe(hash, [&](const Slot& other) { return other.hash == hash; }); slot.hash != 0) {
         prefetch_object(records_[slot.record_index]);
       }
     }
@@ -74,47 +81,82 @@ class IdTable {
     std::uint32_t record_index = 0;
   };
 
-  static constexpr std::size_t slot_count_min = 16;
-  /// Copying a large array would stall every node at the same tick. Reserved pages cost no memory until they are used.
-  static constexpr std::size_t large_record_count = 1U << 14U;
-  static constexpr std::size_t reserved_record_count = 1U << 20U;
+  static constexpr std::size_t bucket_size = 1024;
+  /// A bucket holds about twice this just before its split. It overflows with a probability below 2^-130.
+  static constexpr std::size_t mean_bucket_load = 320;
+  /// Linear probing within the bucket.
+  using Bucket = std::array<Slot, bucket_size>;
+  /// The hash has no more bits.
+  static constexpr std::size_t bucket_count_max = (1U << 31U) / bucket_size;
 
+  /// The seed is an address, which differs between processes, so that no set of ids collides in all.
   static std::uint32_t compute_hash(std::uint64_t id) {
-    return static_cast<std::uint32_t>(absl::Hash<std::uint64_t>{}(id)) | 1U << 31U;
+    return static_cast<std::uint32_t>(extend_hash(std::bit_cast<std::uintptr_t>(&bucket_size), id)) | 1U << 31U;
   }
-  [[nodiscard]] std::size_t wrap_index(std::size_t index) const { return index & (slots_.size() - 1); }
+  static std::size_t wrap_index(std::size_t index) { return index % bucket_size; }
 
-  /// Returns the index of the first slot from the home of hash that is empty or matches.
-  [[nodiscard]] std::size_t probe(std::uint32_t hash, const auto& is_match) const {
+  [[nodiscard]] std::size_t get_bucket_index(std::uint32_t hash) const {
+    const std::size_t index = hash / bucket_size & bucket_mask_;
+    return index & bucket_mask_ >> (index >= buckets_.size() ? 1U : 0U);
+  }
+
+  /// Returns the first slot from the home of hash that is empty or matches.
+  [[nodiscard]] const Slot& probe(std::uint32_t hash, const auto& is_match) const {
+    const Bucket& bucket = buckets_[get_bucket_index(hash)];
     std::size_t index = wrap_index(hash);
-    while (slots_[index].hash != 0 && !is_match(slots_[index])) {
+    while (bucket[index].hash != 0 && !is_match(bucket[index])) {
       index = wrap_index(index + 1);
     }
-    return index;
+    return bucket[index];
   }
 
-  [[nodiscard]] std::size_t find_slot(std::uint64_t id) const {
+  [[nodiscard]] const Slot& find_slot(std::uint64_t id) const {
     const std::uint32_t hash = compute_hash(id);
     return probe(hash, [&](const Slot& slot) { return slot.hash == hash && records_[slot.record_index].id == id; });
   }
 
-  void insert_slot(Slot slot) {
-    slots_[probe(slot.hash, [](const Slot&) { return false; })] = slot;
+  static void insert_slot(Bucket& bucket, Slot slot) {
+    std::size_t index = wrap_index(slot.hash);
+    while (bucket[index].hash != 0) {
+      index = wrap_index(index + 1);
+    }
+    bucket[index] = slot;
   }
 
   /// Shifts later slots back, so that no probe sequence has a gap.
-  void erase_slot(std::size_t gap_index) {
-    for (std::size_t index = wrap_index(gap_index + 1); slots_[index].hash != 0; index = wrap_index(index + 1)) {
-      if (wrap_index(index - slots_[index].hash) >= wrap_index(index - gap_index)) {
-        slots_[std::exchange(gap_index, index)] = slots_[index];
+  static void erase_slot(Bucket& bucket, std::size_t gap_index) {
+    for (std::size_t index = wrap_index(gap_index + 1); bucket[index].hash != 0; index = wrap_index(index + 1)) {
+      if (wrap_index(index - bucket[index].hash) >= wrap_index(index - gap_index)) {
+        bucket[std::exchange(gap_index, index)] = bucket[index];
       }
     }
-    slots_[gap_index] = {};
+    bucket[gap_index] = {};
   }
 
-  HugePageVector<Record> records_;
-  /// Linear probing. The size is a power of two, and at most half of the slots are in use.
-  HugePageVector<Slot> slots_ = HugePageVector<Slot>(slot_count_min);
+  /// Adds a bucket, which takes half of the slots of the one whose index differs from its own in the highest bit.
+  [[gnu::noinline]] void split_bucket() {
+    if (buckets_.size() == bucket_count_max) {
+      check_invariant(records_.size() < record_count_max, "a table has reached record_count_max={}", record_count_max);
+      return;
+    }
+    const std::size_t source_index = buckets_.size() - std::bit_floor(buckets_.size());
+    buckets_.push_back({});
+    bucket_mask_ = std::bit_ceil(buckets_.size()) - 1;
+    Bucket slots;
+    std::size_t slot_count = 0;
+    // Without a branch, which would be unpredictable.
+    for (Slot& slot : buckets_[source_index]) {
+      slots[slot_count] = std::exchange(slot, {});
+      slot_count += slots[slot_count].hash != 0 ? 1 : 0;
+    }
+    for (const Slot& slot : std::span(slots).first(slot_count)) {
+      insert_slot(buckets_[get_bucket_index(slot.hash)], slot);
+    }
+  }
+
+  ChunkedVector<Record> records_;
+  ChunkedVector<Bucket> buckets_;
+  std::size_t bucket_mask_ = 0;
 };
 
 }  // namespace twinrender

@@ -5,7 +5,7 @@
 namespace twinrender {
 
 bool LogicState::accept_indexed_inputs(ByteView records) {
-  const std::span<const Session> sessions = sessions_.get_records();
+  const auto sessions = sessions_.get_records();
   IndexedInputCodec codec;
   for (WireReader reader(records); !reader.get_remainder().empty();) {
     absl::InlinedVector<IndexedInput, command_batch_size> batch;

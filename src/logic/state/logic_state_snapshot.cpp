@@ -1,6 +1,7 @@
-// LogicState's snapshots, and its replacement by a backup.
+// LogicState's snapshots: a header, followed by the tables of the world.
 #include "logic/state/logic_state.h"
 
+#include "logic/backup/restore_loader.h"
 #include "logic/state/format_migration.h"
 
 namespace twinrender {
@@ -8,53 +9,150 @@ namespace {
 
 /// From version 7 on, a FormatVersion follows it and determines the rest, so this number no longer rises.
 constexpr std::uint32_t snapshot_version = 7;
-/// Upper estimates, so that a snapshot's buffer does not grow by copying. Unused pages are never touched.
-constexpr std::size_t snapshot_bytes_per_session = 384;
-constexpr std::size_t snapshot_bytes_per_entity = sizeof(Entity) + 24;
 
 }  // namespace
 
-void LogicState::write_snapshot_header(Bytes& output, bool is_backup) const {
-  WireWriter writer(output);
+void LogicState::save_tables(WireWriter& writer) const {
+  sessions_.save(writer);
+  entities_.save(writer);
+}
+
+void LogicState::start_table_snapshots() {
+  sessions_.start_snapshot();
+  entities_.start_snapshot();
+}
+
+bool LogicState::append_table_part(Bytes& output) {
+  return sessions_.append_snapshot_part(output) && entities_.append_snapshot_part(output);
+}
+
+bool LogicState::load_table_part(WireReader& reader, std::uint32_t version) {
+  return sessions_.load_part(reader, version) && entities_.load_part(reader);
+}
+
+void LogicState::swap_tables(LogicState& other) {
+  std::swap(sessions_, other.sessions_);
+  std::swap(entities_, other.entities_);
+}
+
+std::size_t LogicState::estimate_table_size() const {
+  return sessions_.estimate_snapshot_size() + entities_.estimate_snapshot_size();
+}
+
+std::size_t LogicState::estimate_snapshot_size() const {
+  std::size_t size = estimate_table_size() + restore_buffer_.data.size();
+  if (const ReplacedWorld* world = replaced_world_.get()) {
+    size += world->is_serialized() ? world->backup.snapshot.size() : world->retired_state->estimate_table_size();
+  }
+  return size;
+}
+
+LogicState::SnapshotHeader LogicState::create_snapshot_header(bool is_backup) const {
+  SnapshotHeader header{.replaced_world = is_backup ? nullptr : replaced_world_};
+  Bytes fields;
+  WireWriter writer(fields);
   writer(snapshot_version, format_version_, entry_number_, previous_tick_, clock_epoch_, applied_input_count_);
   sites_.save(writer, format_version_);
+  writer(rules_version_, clock_floor_);
+  header.start = std::exchange(fields, {});
   const RestoreBuffer no_restore;
-  writer(rules_version_, clock_floor_, is_backup ? no_restore : restore_buffer_, ancestor_ids_);
+  (is_backup ? no_restore : restore_buffer_).save(header.start);
+  writer(ancestor_ids_);
   stalls_.save(writer);
-  const std::optional<ReplacedWorld> no_world;
-  writer(is_backup ? no_world : replaced_world_);
+  writer(header.replaced_world != nullptr);
+  header.start.append_bytes(std::exchange(fields, {}));
   writer(history_id_.restore_tick, history_id_.backup_cluster_id, history_id_.backup_tick);
   writer(history_id_.earlier_restores, previous_epoch_end_tick_);
-  output.reserve(output.size() + sessions_.get_session_count() * snapshot_bytes_per_session +
-                 entities_.get_entity_count() * snapshot_bytes_per_entity);
+  header.end = std::move(fields);
+  return header;
+}
+
+ByteRope LogicState::SnapshotHeader::join_parts() const {
+  ByteRope header = start;
+  if (replaced_world != nullptr) {
+    Backup backup = replaced_world->backup;
+    if (!replaced_world->is_serialized()) {
+      Bytes tables;
+      WireWriter writer(tables);
+      replaced_world->retired_state->save_tables(writer);
+      backup.snapshot.append_bytes(tables);
+    }
+    header.append_rope(encode_backup_body(backup));
+    header.append_bytes(encode_message(replaced_world->state_hash));
+  }
+  header.append_bytes(end);
+  return header;
 }
 
 Bytes LogicState::save_snapshot() const {
-  Bytes snapshot;
-  write_snapshot_header(snapshot, false);
+  Bytes snapshot = create_snapshot_header(false).join_parts().copy_bytes();
+  snapshot.reserve(snapshot.size() + estimate_table_size());
   WireWriter writer(snapshot);
-  sessions_.save(writer);
-  entities_.save(writer);
+  save_tables(writer);
   return snapshot;
 }
 
 bool LogicState::append_snapshot_part(Bytes& output, bool is_backup) {
-  if (const std::optional<Bytes> remainder = std::exchange(snapshot_remainder_, std::nullopt)) {
-    output.insert(output.end(), remainder->begin(), remainder->end());
-    return true;
+  if (!partial_snapshot_) {
+    partial_snapshot_ = PartialSnapshot{create_snapshot_header(is_backup)};
+    start_table_snapshots();
   }
-  if (!is_snapshot_started_) {
-    write_snapshot_header(output, is_backup);
-    sessions_.start_snapshot();
-    entities_.start_snapshot();
+  PartialSnapshot& snapshot = *partial_snapshot_;
+  if (snapshot.header_bytes.empty()) {
+    if (ReplacedWorld* world = snapshot.header.replaced_world.get();
+        world != nullptr && !serialize_replaced_world(*world)) {
+      return false;
+    }
+    snapshot.header_bytes = snapshot.header.join_parts();
   }
-  is_snapshot_started_ = !(sessions_.append_snapshot_part(output) && entities_.append_snapshot_part(output));
-  return !is_snapshot_started_;
+  snapshot.header_offset += snapshot.header_bytes.copy_to(output, snapshot.header_offset, snapshot_part_size_max);
+  LogicState& source = snapshot.retired_state != nullptr ? *snapshot.retired_state : *this;
+  if (snapshot.header_offset < snapshot.header_bytes.size() || !source.append_table_part(output)) {
+    return false;
+  }
+  disposer_.dispose_object(std::move(snapshot.retired_state));
+  partial_snapshot_.reset();
+  return true;
 }
 
 void LogicState::restore_snapshot(ByteView snapshot) {
+  partial_snapshot_.reset();
+  restore_loader_.reset();
+  loaded_snapshot_version_ = 0;
+  {
+    LogicState empty_state(profile_, *rules_.find_rules(get_rules_version_max()));
+    swap_tables(empty_state);
+  }
   WireReader reader(snapshot);
-  std::uint32_t version = 0;
+  check_invariant(load_snapshot_part(reader), "the snapshot of size={} is malformed", snapshot.size());
+  if (!restore_buffer_.data.empty()) {
+    start_restore_loader();
+    restore_buffer_.data.visit_pieces([this](ByteView piece) { restore_loader_->load_bytes(piece); });
+  }
+}
+
+bool LogicState::load_snapshot_part(WireReader& reader) {
+  if (loaded_snapshot_version_ == 0) {
+    WireReader attempt = reader;
+    const std::uint32_t version = read_snapshot_header(attempt);
+    if (!attempt.is_valid()) {
+      return false;
+    }
+    reader = attempt;
+    loaded_snapshot_version_ = version;
+  }
+  if (!load_table_part(reader, loaded_snapshot_version_)) {
+    return false;
+  }
+  for (const Session& session : sessions_.get_records()) {
+    check_invariant((session.id.get_value() & game_entity_bit) == 0 && entities_.find_entity(session.id) != nullptr,
+                    "the snapshot's session_id={} is repeated or has no avatar", session.id);
+  }
+  return true;
+}
+
+std::uint32_t LogicState::read_snapshot_header(WireReader& reader) {
+  std::uint32_t version = snapshot_version;
   reader(version);
   check_invariant(version >= 2 && version <= snapshot_version, "snapshot version={} must be from 2 to {}", version,
                   snapshot_version);
@@ -71,12 +169,21 @@ void LogicState::restore_snapshot(ByteView snapshot) {
     rules_version_ = 1;
     stalls_ = {};
   } else {
-    reader(rules_version_, clock_floor_, restore_buffer_, ancestor_ids_);
+    reader(rules_version_, clock_floor_);
+    restore_buffer_.load(reader);
+    reader(ancestor_ids_);
     stalls_.load(reader, version);
   }
   replaced_world_.reset();
+  bool has_replaced_world = false;
   if (version >= 4) {
-    reader(replaced_world_);
+    reader(has_replaced_world);
+  }
+  if (has_replaced_world) {
+    replaced_world_ = std::make_shared<ReplacedWorld>();
+    ByteView snapshot;
+    reader(replaced_world_->backup, snapshot, replaced_world_->state_hash);
+    replaced_world_->backup.snapshot.append_bytes(snapshot);
   }
   history_id_ = {.cluster_id = history_id_.cluster_id};
   if (version >= 5) {
@@ -86,114 +193,7 @@ void LogicState::restore_snapshot(ByteView snapshot) {
   if (version >= 6) {
     reader(history_id_.earlier_restores, previous_epoch_end_tick_);
   }
-  sessions_ = {};
-  is_snapshot_started_ = false;
-  snapshot_remainder_.reset();
-  entities_ = EntityStore(profile_.view_range_cm);
-  const bool is_valid = sessions_.load(reader, version) && entities_.load(reader);
-  check_invariant(is_valid, "the snapshot of size={} is malformed", snapshot.size());
-  for (const Session& session : sessions_.get_records()) {
-    check_invariant(std::as_const(sessions_).find(session.id) == &session &&
-                        (session.id.get_value() & game_entity_bit) == 0 && entities_.find_entity(session.id) != nullptr,
-                    "the snapshot's session_id={} is repeated or has no avatar", session.id);
-  }
-}
-
-Backup LogicState::create_backup_header() const {
-  return {.game_name = profile_.name,
-          .tick = get_tick(),
-          .rules_version = rules_version_,
-          .session_count = sessions_.get_session_count()};
-}
-
-std::optional<std::string> LogicState::find_restore_refusal(const Backup& backup) const {
-  if (backup.game_name != profile_.name) {
-    return fmt::format("the backup is of game \"{}\", and this cluster runs \"{}\"", backup.game_name, profile_.name);
-  }
-  if (const FormatVersion version = read_snapshot_format(backup.snapshot); version > format_version_) {
-    return fmt::format("the backup has format_version={}, and this cluster runs {}; activate that format first",
-                       version, format_version_);
-  }
-  // Before the first entry the rules are undecided, and the entry that completes the restore checks them.
-  if (rules_version_ != 0 && backup.rules_version > rules_version_) {
-    return fmt::format("the backup has rules_version={}, and this cluster runs {}; roll out those rules first",
-                       backup.rules_version, rules_version_);
-  }
-  return std::nullopt;
-}
-
-bool LogicState::try_migrate_entities(EntityStore& entities, RulesVersion source_version, RulesVersion target_version) {
-  RulesWorld world(entities, rule_failures_);
-  const bool is_migrated = world.try_call("migrate_state", 0, [&] {
-    // Every caller discards the entities after a failure, so they need no undo log.
-    entities.commit_transaction();
-    rules_.migrate_state(world, source_version, target_version);
-  });
-  // The rules of this tick must not see the state of their predecessors.
-  entities.discard_moves();
-  if (!is_migrated) {
-    // A trial runs at a tick that this state has not reached.
-    rule_failures_.last_tick = get_tick();
-  }
-  return is_migrated;
-}
-
-bool LogicState::try_migrate_rules(RulesVersion version, Tick tick) {
-  const Tick own_tick = get_tick();
-  entities_.begin_tick(tick);
-  const bool is_migrated = try_migrate_entities(entities_, rules_version_, version);
-  entities_.begin_tick(own_tick);
-  rules_version_ = is_migrated ? version : rules_version_;
-  return is_migrated;
-}
-
-/// The tick, the clock, the rules, the sites and their stalls stay.
-void LogicState::replace_world(ByteView backup_file, bool should_retain_world) {
-  LogicState restored(profile_, *logic_);
-  Backup backup;
-  try {
-    backup = decode_backup(backup_file);
-    restored.restore_snapshot(backup.snapshot);
-  } catch (const InputError&) {
-    return;
-  } catch (const InvariantError&) {
-    return;
-  }
-  const Tick restored_tick = restored.get_tick();
-  if (find_restore_refusal(backup) || restored_tick >= get_tick()) {
-    return;
-  }
-  if (!has_rules(backup.rules_version)) {
-    events_.missing_rules_version = backup.rules_version;
-    return;
-  }
-  restored.entities_.begin_tick(get_tick());
-  if (!try_migrate_entities(restored.entities_, restored.rules_version_, rules_version_)) {
-    return;
-  }
-  if (is_snapshot_started_) {
-    Bytes remainder;
-    while (!append_snapshot_part(remainder)) {
-    }
-    snapshot_remainder_ = std::move(remainder);
-  }
-  if (should_retain_world) {
-    Backup replaced = create_backup_header();
-    replaced.snapshot = save_snapshot();
-    replaced_world_ = {std::move(replaced), get_hash()};
-  }
-  entities_ = std::move(restored.entities_);
-  sessions_ = std::move(restored.sessions_);
-  entry_number_ = restored.entry_number_;
-  // No delayed input of the discarded history may match.
-  sessions_.set_incarnation_numbers(get_incarnation_number(get_tick(), 0));
-  restored.ancestor_ids_.push_back(backup.cluster_id);
-  std::ranges::copy_if(restored.ancestor_ids_, std::back_inserter(ancestor_ids_),
-                       [&](ClusterId id) { return std::ranges::count(ancestor_ids_, id) == 0; });
-  restore_buffer_.last_restore_tick = get_tick();
-  history_id_.add_restore({get_tick(), backup.cluster_id, restored_tick},
-                          has_version_7_ ? restored.history_id_ : HistoryId{});
-  events_.is_world_replaced = true;
+  return version;
 }
 
 }  // namespace twinrender

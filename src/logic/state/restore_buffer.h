@@ -1,7 +1,6 @@
 #pragma once
 
-#include <utility>
-
+#include "logic/byte_rope.h"
 #include "protocol/commands.h"
 
 namespace twinrender {
@@ -12,7 +11,7 @@ struct RestoreBuffer {
   static constexpr std::uint64_t idle_entry_count_max = 10 * ticks_per_second;
 
   std::uint64_t restore_id = 0;
-  Bytes data;
+  ByteRope data;
   std::uint64_t idle_entry_count = 0;
 
   std::uint64_t restore_count = 0;
@@ -21,30 +20,44 @@ struct RestoreBuffer {
 
   void begin_entry() {
     if (!data.empty() && ++idle_entry_count > idle_entry_count_max) {
-      data = Bytes();
+      data = {};
     }
   }
 
-  /// Returns the whole backup after its last part.
-  [[nodiscard]] std::optional<Bytes> add_part(const RestorePartCommand& part) {
+  /// Returns false if part does not continue data. The last part empties it.
+  [[nodiscard]] bool try_add_part(const RestorePartCommand& part) {
     if (part.offset != data.size() || (!data.empty() && part.restore_id != restore_id)) {
-      return std::nullopt;
+      return false;
     }
     restore_id = part.restore_id;
     idle_entry_count = 0;
-    data.insert(data.end(), part.data.begin(), part.data.end());
-    if (part.step == RestoreStep::append) {
-      return std::nullopt;
+    data.append_bytes(part.data);
+    if (part.step != RestoreStep::append) {
+      ++restore_count;
+      last_restore_id = restore_id;
+      last_restore_tick = 0;
+      data = {};
     }
-    ++restore_count;
-    last_restore_id = restore_id;
-    last_restore_tick = 0;
-    return std::exchange(data, {});
+    return true;
   }
 
-  static void visit_fields(auto& self, auto& visit) {
-    visit(self.restore_id, self.data, self.idle_entry_count, self.restore_count, self.last_restore_id,
-          self.last_restore_tick);
+  void save(ByteRope& output) const {
+    output.append_bytes(encode_values(restore_id, Varint{data.size()}));
+    output.append_rope(data);
+    output.append_bytes(encode_values(idle_entry_count, restore_count, last_restore_id, last_restore_tick));
+  }
+
+  void load(WireReader& reader) {
+    ByteView bytes;
+    reader(restore_id, bytes, idle_entry_count, restore_count, last_restore_id, last_restore_tick);
+    data = {};
+    data.append_bytes(bytes);
+  }
+
+  [[nodiscard]] static Bytes encode_values(const auto&... values) {
+    Bytes encoding;
+    WireWriter{encoding}(values...);
+    return encoding;
   }
 };
 

@@ -38,8 +38,8 @@ void SessionTable::set_instances(Session& session, std::span<const Instance> ins
 }
 
 void SessionTable::set_incarnation_numbers(IncarnationNumber number) {
-  for (const Session& session : sessions_.get_records()) {
-    find(session.id)->incarnation_number = number;
+  for (std::size_t index = 0; index < get_session_count(); ++index) {
+    get_mutable_record(index).incarnation_number = number;
   }
 }
 
@@ -70,7 +70,7 @@ void SessionTable::discard_tombstones(std::uint64_t entry_number) {
 
 std::vector<SessionId> SessionTable::find_expired(std::uint64_t entry_number, std::uint64_t timeout_entry_count) const {
   std::vector<SessionId> session_ids;
-  const std::span<const Session> sessions = sessions_.get_records();
+  const auto sessions = sessions_.get_records();
   for (std::size_t index = entry_number % expiry_slice_count; index < sessions.size(); index += expiry_slice_count) {
     if (sessions[index].is_expired(entry_number, timeout_entry_count)) {
       session_ids.push_back(sessions[index].id);
@@ -115,17 +115,20 @@ void SessionTable::start_snapshot() {
   sessions_.start_snapshot(std::move(header));
 }
 
-bool SessionTable::load(WireReader& reader, std::uint32_t snapshot_version) {
-  reader(tombstones_, request_tick_min_);
-  std::optional<std::vector<Session>> sessions = read_sessions(reader, snapshot_version);
-  if (!sessions) {
+bool SessionTable::load_part(WireReader& reader, std::uint32_t snapshot_version) {
+  const auto read_record = [=](WireReader& input, Session& session) { read_session(input, session, snapshot_version); };
+  const auto store_record = [this](Session session) {
+    check_invariant(find(session.id) == nullptr, "the snapshot's session_id={} is repeated or has no avatar",
+                    session.id);
+    index_instances(sessions_.insert(std::move(session)));
+  };
+  if (!sessions_.load_converted_part(reader, read_record, store_record, tombstones_, request_tick_min_)) {
     return false;
   }
-  for (Session& session : *sessions) {
-    index_instances(sessions_.insert(std::move(session)));
-  }
-  for (const Tombstone& tombstone : tombstones_) {
-    closing_ticks_[tombstone.session_id] = tombstone.tick;
+  if (closing_ticks_.empty()) {
+    for (const Tombstone& tombstone : tombstones_) {
+      closing_ticks_[tombstone.session_id] = tombstone.tick;
+    }
   }
   return true;
 }

@@ -63,9 +63,9 @@ class SessionTable {
   [[nodiscard]] const Session* find(SessionId session_id) const { return sessions_.find(session_id); }
   [[nodiscard]] Session* find(SessionId session_id) { return sessions_.find(session_id); }
   /// Every replica has the same order. open() appends, and close() moves the last session to the vacated index.
-  [[nodiscard]] std::span<const Session> get_records() const { return sessions_.get_records(); }
+  [[nodiscard]] auto get_records() const { return sessions_.get_records(); }
   [[nodiscard]] Session& get_mutable_record(std::size_t index) { return sessions_.get_mutable_record(index); }
-  [[nodiscard]] std::uint32_t get_index(const Session& session) const { return &session - get_records().data(); }
+  [[nodiscard]] std::uint32_t get_index(const Session& session) const { return sessions_.get_index(session.id); }
   void prefetch_sessions(std::span<const SessionId> session_ids) const;
   /// Returns false if the session has a tombstone, or had one that may have been discarded since request_tick.
   [[nodiscard]] bool can_open(SessionId session_id, Tick request_tick) const;
@@ -95,8 +95,8 @@ class SessionTable {
   /// See SnapshotTable.
   void start_snapshot();
   bool append_snapshot_part(Bytes& output) { return sessions_.append_snapshot_part(output); }
-  /// Requires an empty table. Returns false if the data is malformed.
-  [[nodiscard]] bool load(WireReader& reader, std::uint32_t snapshot_version);
+  [[nodiscard]] bool load_part(WireReader& reader, std::uint32_t snapshot_version);
+  [[nodiscard]] std::size_t estimate_snapshot_size() const { return sessions_.estimate_snapshot_size(); }
 
  private:
   struct Tombstone {

@@ -164,7 +164,8 @@ void SiteRegistry::load(WireReader& reader, std::uint32_t snapshot_version) {
   if (snapshot_version >= 7) {
     ByteView encoding;
     reader(encoding);
-    check_invariant(read_tagged_message(encoding, stored) == DecodeStatus::valid, "the snapshot's sites are malformed");
+    check_invariant(!reader.is_valid() || read_tagged_message(encoding, stored) == DecodeStatus::valid,
+                    "the snapshot's sites are malformed");
   } else {
     reader(stored.sites);
     Varint record_count;

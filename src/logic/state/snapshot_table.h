@@ -2,10 +2,14 @@
 
 #include <algorithm>
 
+#include "logic/byte_rope.h"
 #include "logic/state/id_table.h"
-#include "protocol/wire.h"
+#include "logic/state/table_loader.h"
 
 namespace twinrender {
+
+/// A table adds at most this many bytes and one record to a part of a snapshot. That takes under 1 ms.
+inline constexpr std::size_t snapshot_part_size_max = std::size_t{1} << 20U;
 
 /// An IdTable that can be serialized in parts while it changes. The parts hold the records as of start_snapshot(),
 /// because a record that is not saved yet is saved just before its first change.
@@ -16,6 +20,7 @@ class SnapshotTable : private IdTable<Record> {
   using Table = IdTable<Record>;
 
  public:
+  using Table::get_index;
   using Table::get_records;
   using Table::insert;
   using Table::prefetch_records;
@@ -23,24 +28,27 @@ class SnapshotTable : private IdTable<Record> {
   [[nodiscard]] const Record* find(std::uint64_t id) const { return Table::find(id); }
   [[nodiscard]] Record* find(std::uint64_t id) {
     Record* record = Table::find(id);
-    if (record != nullptr) {
-      save_once(record - get_records().data(), early_bytes_);
+    if (record != nullptr && !is_saved_.empty()) {
+      save_early(get_index(id));
     }
     return record;
   }
 
   [[nodiscard]] Record& get_mutable_record(std::size_t index) {
-    save_once(index, early_bytes_);
+    save_early(index);
     return const_cast<Record&>(get_records()[index]);
   }
 
   void erase(std::uint64_t id) {
     if (!is_saved_.empty()) {
-      std::ignore = find(id);
-      save_once(get_records().size() - 1, early_bytes_);
+      save_early(get_index(id));
+      save_early(get_record_count() - 1);
     }
     Table::erase(id);
   }
+
+  /// Omits what the records hold on the heap.
+  [[nodiscard]] std::size_t estimate_snapshot_size() const { return get_record_count() * encoded_size_estimate; }
 
   /// Writes the whole table, in the order of its records.
   void save(WireWriter& writer) const {
@@ -52,67 +60,76 @@ class SnapshotTable : private IdTable<Record> {
 
   /// The parts start with header.
   void start_snapshot(Bytes header = {}) {
+    WireWriter{header}(get_record_count());
     early_bytes_ = std::move(header);
-    WireWriter{early_bytes_}(get_record_count());
-    early_bytes_.reserve(early_bytes_.size() + get_record_count() * encoded_size_estimate);
     is_saved_.assign(get_record_count(), false);
     early_offset_ = next_index_ = 0;
   }
 
   /// Returns true once all parts have been appended. Further calls then append nothing.
   bool append_snapshot_part(Bytes& output) {
-    const std::size_t record_count = is_saved_.size() / part_count + 1;
+    const std::size_t record_count = is_saved_.size() / part_count_min + 1;
     // The header can be much larger than the records.
-    const std::size_t size_max = std::max(record_count * encoded_size_estimate, early_bytes_.size() / part_count);
-    const std::size_t size = std::min(early_bytes_.size() - early_offset_, size_max);
-    WireWriter{output}.write_raw(early_bytes_.data() + early_offset_, size);
-    early_offset_ += size;
+    const std::size_t early_size_max =
+        std::max(record_count * encoded_size_estimate, early_bytes_.size() / part_count_min);
+    const std::size_t end_size = output.size() + snapshot_part_size_max;
+    early_offset_ += early_bytes_.copy_to(output, early_offset_, std::min(early_size_max, snapshot_part_size_max));
     if (early_offset_ < early_bytes_.size()) {
       return false;
     }
-    for (const std::size_t end = std::min(next_index_ + record_count, is_saved_.size()); next_index_ < end;
-         ++next_index_) {
+    for (const std::size_t end_index = std::min(next_index_ + record_count, is_saved_.size());
+         next_index_ < end_index && output.size() < end_size; ++next_index_) {
       save_once(next_index_, output);
     }
     if (next_index_ < is_saved_.size()) {
       return false;
     }
     is_saved_.clear();
-    early_bytes_ = Bytes();
+    early_bytes_ = {};
     early_offset_ = next_index_ = 0;
     return true;
   }
 
-  /// Returns the records of a saved table in their order, or nothing if the data is malformed.
-  [[nodiscard]] static std::optional<std::vector<Record>> read_records(WireReader& reader) {
-    std::uint32_t record_count = 0;
-    reader(record_count);
-    if (record_count > reader.get_remainder().size() / sizeof(Record::id)) {
-      return std::nullopt;
-    }
-    std::vector<Record> records(record_count);
-    std::vector<bool> is_read(record_count);
-    for (std::uint32_t count = 0; count < record_count; ++count) {
-      std::uint32_t index = 0;
-      reader(index);
-      if (index >= record_count || is_read[index]) {
-        return std::nullopt;
+  /// Loads a saved table into an empty one as its bytes arrive, and leaves an incomplete value in reader. Returns true
+  /// once the table is complete. Further calls then read nothing. store_record receives each record in order, and must
+  /// insert it. header_values receive the header. Throws InvariantError for an invalid index.
+  [[nodiscard]] bool load_part(WireReader& reader, const auto& store_record, auto&... header_values) {
+    return load_converted_part(reader, &read_record, store_record, header_values...);
+  }
+
+  /// Like load_part(), for records that an earlier release has encoded differently.
+  [[nodiscard]] bool load_converted_part(WireReader& reader, const auto& read_stored_record, const auto& store_record,
+                                         auto&... header_values) {
+    const auto store_records = [&](std::span<Record> records) {
+      for (const Record& record : records) {
+        Table::prefetch_slot(record.id);
       }
-      is_read[index] = true;
-      read_record(reader, records[index]);
-    }
-    return reader.is_valid() ? std::optional(std::move(records)) : std::nullopt;
+      for (Record& record : records) {
+        store_record(std::move(record));
+      }
+    };
+    return loader_.load_header(reader, header_values...) &&
+           loader_.load_records(reader, read_stored_record, store_records);
   }
 
  private:
-  static constexpr std::size_t part_count = 48;
+  /// A small table is spread over this many parts too.
+  static constexpr std::size_t part_count_min = 48;
   static constexpr std::size_t encoded_size_estimate = sizeof(std::uint32_t) + sizeof(Record);
   static constexpr bool is_raw = std::has_unique_object_representations_v<Record>;
 
   [[nodiscard]] std::uint32_t get_record_count() const { return get_records().size(); }
 
-  void save_once(std::size_t index, Bytes& output) {
+  void save_early(std::size_t index) {
     if (index < is_saved_.size() && !is_saved_[index]) {
+      early_record_.clear();
+      save_once(index, early_record_);
+      early_bytes_.append_bytes(early_record_);
+    }
+  }
+
+  void save_once(std::size_t index, Bytes& output) {
+    if (!is_saved_[index]) {
       is_saved_[index] = true;
       WireWriter writer(output);
       write_record(writer, index);
@@ -130,7 +147,9 @@ class SnapshotTable : private IdTable<Record> {
 
   static void read_record(WireReader& reader, Record& record) {
     if constexpr (is_raw) {
-      std::ranges::copy(reader.read_raw(sizeof record), reinterpret_cast<std::uint8_t*>(&record));
+      if (const ByteView bytes = reader.read_raw(sizeof record); !bytes.empty()) {
+        std::memcpy(static_cast<void*>(&record), bytes.data(), sizeof record);
+      }
     } else {
       reader(record);
     }
@@ -140,8 +159,10 @@ class SnapshotTable : private IdTable<Record> {
   std::vector<bool> is_saved_;
   std::size_t next_index_ = 0;
   /// The header and the records that were saved before a change. The parts so far hold it up to early_offset_.
-  Bytes early_bytes_;
+  ByteRope early_bytes_;
   std::size_t early_offset_ = 0;
+  Bytes early_record_;  ///< A buffer of save_early().
+  TableLoader<Record> loader_;
 };
 
 }  // namespace twinrender

@@ -56,15 +56,16 @@ std::vector<Bytes> create_migration_seeds() {
 /// input is a backup file, and also the snapshot of one with a valid checksum. Every voter applies a restore, so no
 /// backup may make one throw, then or later.
 bool run_backup_input(ByteView input) {
-  try_parse<InputError>([&] { std::ignore = decode_backup(input); });
+  try_parse<InputError>([&] { std::ignore = decode_backup(Bytes(input.begin(), input.end())); });
   LogicScript script;
   script.apply_commands({make_join(9, 5)}, 100'000);
   Backup backup = script.state.create_backup_header();
-  backup.snapshot.assign(input.begin(), input.end());
-  const bool is_restored = script
-                               .apply_commands({RestorePartCommand{
-                                   .restore_id = 1, .step = RestoreStep::replace, .data = encode_backup(backup)}})
-                               .is_world_replaced;
+  backup.snapshot.append_bytes(input);
+  const bool is_restored =
+      script
+          .apply_commands({RestorePartCommand{
+              .restore_id = 1, .step = RestoreStep::replace, .data = encode_backup(backup).copy_bytes()}})
+          .is_world_replaced;
   script.apply_commands({make_tap(1, 2), make_join(3, 5), make_tap(3, 1)});
   script.apply_commands({CloseCommand{1, 1}, CloseCommand{3, 1}});
   script.apply_empty_entries(2);
@@ -74,7 +75,7 @@ bool run_backup_input(ByteView input) {
 
 std::vector<Bytes> create_backup_seeds() {
   return {create_current_snapshot(), parse_hex(version_2_snapshot), parse_hex(hotspot_snapshot),
-          encode_backup({.snapshot = create_current_snapshot()})};
+          encode_backup({.snapshot = create_current_snapshot()}).copy_bytes()};
 }
 
 }  // namespace

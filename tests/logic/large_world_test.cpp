@@ -1,0 +1,192 @@
+// No entry may do work in proportion to the world's size, and a node may restart between any two entries.
+#include <gtest/gtest.h>
+
+#include "logic/backup/restore_loader.h"
+#include "logic/backup/snapshot_writer.h"
+#include "protocol/seeded_random.h"
+#include "protocol/tick_clock.h"
+#include "support/logic_script.h"
+
+namespace twinrender {
+namespace {
+
+/// Session 1 creates entity_count entities with its avatar. Each input then moves, removes or creates some, with
+/// timers.
+class LargeWorldGame final : public MarkerGame {
+ public:
+  explicit LargeWorldGame(std::size_t entity_count) : entity_count_(entity_count) {}
+
+  Entity open_session(World& world, api::SessionId session_id, ByteView /*payload*/) const override {
+    for (std::size_t index = 1; session_id == 1 && index < entity_count_; ++index) {
+      world.put_entity({.id = game_entity_bit | index, .position = {static_cast<std::int32_t>(100 * index), 0}});
+    }
+    return {};
+  }
+
+  void apply_input(World& world, api::SessionId /*session_id*/, ByteView /*payload*/) const override {
+    SeededRandom random(world.get_tick());
+    for (int count = 0; count < 50; ++count) {
+      const EntityId id = game_entity_bit | random() % entity_count_;
+      if (random() % 3 == 0) {
+        world.remove_entity(id);
+      } else {
+        world.put_entity({.id = id, .position = {static_cast<std::int32_t>(random() % 1'000'000), 0}});
+        world.set_timer(id, world.get_tick() + random() % 200);
+      }
+    }
+  }
+
+ private:
+  std::size_t entity_count_;
+};
+
+/// A state of that game, and the commands of its entries.
+struct LargeWorld {
+  explicit LargeWorld(std::size_t entity_count) : game(entity_count) { apply_commands({make_join(1, 1)}); }
+
+  /// Adds an input of session 1.
+  void apply_commands(std::vector<Command> commands) {
+    if (const Session* session = state.get_sessions().find(1)) {
+      const InputSequence sequence = session->inputs.input_sequence;
+      commands.emplace_back(InputCommand{1, sequence + 1, sequence, {1}, session->incarnation_number});
+    }
+    entries.push_back(encode_commands(commands));
+    replay_entries(state, entries.size());
+  }
+
+  void replay_entries(LogicState& replica, Tick last_tick) const {
+    for (Tick tick = replica.get_tick() + 1; tick <= last_tick; ++tick) {
+      std::ignore = replica.apply_entry({.tick = tick, .clock_epoch = 1, .commands = entries[tick.get_value() - 1]});
+    }
+  }
+
+  [[nodiscard]] ByteRope create_backup_file() const {
+    Backup backup = state.create_backup_header();
+    backup.snapshot = state.save_snapshot();
+    return encode_backup(backup);
+  }
+
+  /// Returns the offset of the next part.
+  std::size_t apply_restore_part(const ByteRope& file, std::size_t offset, std::size_t part_size) {
+    const RestoreStep step = offset + part_size < file.size() ? RestoreStep::append : RestoreStep::replace_and_retain;
+    apply_commands({RestorePartCommand{1, state.get_restore_buffer().restore_count, offset, step,
+                                       file.copy_bytes(offset, part_size)}});
+    return offset + part_size;
+  }
+
+  LargeWorldGame game;
+  LogicState state{game.get_profile(), game};
+  std::vector<Bytes> entries;
+};
+
+TEST(LargeRestore, no_entry_decodes_for_longer_than_the_edges_predict) {
+  constexpr std::size_t entity_count = 250'000;
+  constexpr std::size_t part_size = 32U << 10U;
+  const ByteRope file = LargeWorld(entity_count).create_backup_file();
+  LargeWorld world(1);
+  std::size_t loaded_count = 0;
+  for (std::size_t offset = 0; offset < file.size();) {
+    offset = world.apply_restore_part(file, offset, part_size);
+    const LogicState& restored = offset < file.size() ? world.state.get_restore_loader()->get_state() : world.state;
+    const std::size_t count = restored.get_entities().get_entity_count();
+    ASSERT_LE((count - std::exchange(loaded_count, count)) * sizeof(Entity), part_size) << "offset=" << offset;
+  }
+  EXPECT_EQ(loaded_count, entity_count);
+}
+
+TEST(LargeRestore, replaced_world_is_serialized_in_parts_and_is_exact) {
+  LargeWorld world(100'000);
+  const ByteRope file = LargeWorld(10).create_backup_file();
+  world.apply_commands({});
+  LogicState expected(world.game.get_profile(), world.game);
+  world.apply_commands({});
+  world.replay_entries(expected, world.state.get_tick());
+  std::ignore = world.apply_restore_part(file, 0, file.size());
+  // The same entry without its restore.
+  std::ignore = expected.apply_entry(
+      {.tick = world.state.get_tick(), .clock_epoch = 1, .commands = encode_commands({make_tap(1, 3, 2)})});
+
+  const ReplacedWorld& replaced = *world.state.get_replaced_world();
+  std::size_t entry_count = 1;
+  for (; !replaced.is_serialized(); ++entry_count) {
+    world.apply_commands({});
+  }
+  EXPECT_GE(entry_count, replaced.backup.snapshot.size() / (2 * snapshot_part_size_max));
+  EXPECT_EQ(replaced.state_hash, expected.get_hash());
+  LogicState loaded(world.game.get_profile(), world.game);
+  loaded.restore_snapshot(replaced.backup.snapshot.copy_bytes());
+  EXPECT_EQ(loaded.get_hash(), expected.get_hash());
+}
+
+/// A snapshot starts at each tick of two restores, and takes many entries. A restart then loads it and replays the
+/// rest.
+TEST(LargeRestore, snapshot_of_any_tick_replays_to_the_same_state) {
+  LargeWorld world(35'000);
+  world.apply_commands({});
+  for (const std::size_t entity_count : {20'000, 3000}) {
+    const ByteRope file = LargeWorld(entity_count).create_backup_file();
+    for (std::size_t offset = 0; offset < file.size();) {
+      offset = world.apply_restore_part(file, offset, 300'007);
+    }
+    ASSERT_EQ(world.state.get_restore_buffer().last_restore_tick, world.state.get_tick());
+    for (int count = 0; count < 4; ++count) {
+      world.apply_commands({});
+    }
+    world.apply_commands({RestorePartCommand{.restore_count = 1, .step = RestoreStep::release}});
+  }
+  const Tick last_start_tick = world.state.get_tick();
+  while (world.state.get_tick() < 200) {
+    world.apply_commands({});
+  }
+  const Bytes expected_end = world.state.save_snapshot();
+
+  for (Tick start_tick = 1; start_tick <= last_start_tick; ++start_tick) {
+    SCOPED_TRACE(start_tick.get_value());
+    LogicState replica(world.game.get_profile(), world.game);
+    world.replay_entries(replica, start_tick);
+    const Bytes expected_start = replica.save_snapshot();
+    Bytes snapshot;
+    while (!replica.append_snapshot_part(snapshot)) {
+      ASSERT_LT(replica.get_tick(), world.state.get_tick());
+      world.replay_entries(replica, replica.get_tick() + 1);
+    }
+    LogicState restarted(world.game.get_profile(), world.game);
+    restarted.restore_snapshot(snapshot);
+    ASSERT_TRUE(restarted.save_snapshot() == expected_start);
+    for (LogicState* state : {&replica, &restarted}) {
+      world.replay_entries(*state, world.state.get_tick());
+      ASSERT_TRUE(state->save_snapshot() == expected_end);
+    }
+  }
+}
+
+TEST(LargeSnapshot, parts_are_bounded_in_bytes) {
+  LargeWorld world(1'500'000);
+  const std::uint64_t expected_hash = world.state.get_hash();
+  LogicState copy(world.game.get_profile(), world.game);
+  SnapshotLoader loader(copy);
+  for (bool is_complete = false; !is_complete; world.apply_commands({})) {
+    Bytes part;
+    is_complete = world.state.append_snapshot_part(part);
+    ASSERT_LT(part.size(), snapshot_part_size_max + 1000);
+    loader.load_bytes(part);
+  }
+  loader.finish_loading();
+  EXPECT_EQ(copy.get_hash(), expected_hash);
+}
+
+TEST(LargeSnapshot, log_snapshot_waits_for_a_backup_instead_of_finishing_it_at_once) {
+  LargeWorld world(10'000);
+  SnapshotWriter writer(world.state);
+  writer.request_backup();
+  int entry_count = 0;
+  for (writer.advance_backup(); !writer.can_start_log_snapshot(); writer.advance_backup()) {
+    world.apply_commands({});
+    ++entry_count;
+  }
+  EXPECT_GT(entry_count, 40);
+  EXPECT_EQ(writer.take_backup(1).value().tick, 1U);
+}
+
+}  // namespace
+}  // namespace twinrender
