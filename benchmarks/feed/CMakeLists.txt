@@ -1,2 +1,2 @@
 add_executable(feed_benchmark feed_benchmark.cpp apply_benchmark.cpp)
-target_link_libraries(feed_benchmark PRIVATE benchmark::benchmark_main twinrender_runner twinrender_edge twinrender_creatures)
+target_link_libraries(feed_benchmark PRIVATE benchmark::benchmark_main twinrender_runner twinrender_edge twinrender_creatures twinrender_heap)

@@ -5,8 +5,14 @@
 namespace twinrender {
 namespace {
 
+/// A host that loses CPU time is late however small the entries are, so lateness alone lowers the ratio only this far.
+constexpr double late_tick_ratio_min = 0.4;
+/// Members that are this far behind have not been merely interrupted.
+constexpr Duration backlog_delay_min = 250ms;
+constexpr double backlog_tick_ratio_min = 0.1;
 /// Inputs progress even while timers fill the ticks.
-constexpr double tick_ratio_min = 0.1;
+constexpr double other_tick_ratio_max = 0.9;
+constexpr double other_ratio_tick_count = 16;
 /// Factors per tick. They balance where one seal in 30 is late.
 constexpr double ratio_decrease = 0.95;
 constexpr double ratio_increase = 1.0017;
@@ -31,14 +37,19 @@ void ApplyTimeLimit::add_sample(const SealSample& sample) {
     const bool is_late = sample.seal_delay >= tick_period / 2 || delay > base_delay_ + excess_delay_max;
     tick_ratio_ *= is_late ? ratio_decrease : ratio_increase;
   }
-  tick_ratio_ = std::clamp(tick_ratio_, tick_ratio_min, tick_ratio_max);
+  tick_ratio_ =
+      std::clamp(tick_ratio_, delay > base_delay_ + backlog_delay_min ? backlog_tick_ratio_min : late_tick_ratio_min,
+                 tick_ratio_max);
+  const double other_tick_ratio = std::min(1.0 * sample.other_apply_time / tick_period, other_tick_ratio_max);
+  other_tick_ratio_ += (other_tick_ratio - other_tick_ratio_) / other_ratio_tick_count;
 }
 
 std::size_t ApplyTimeLimit::get_input_count_max() const {
   if (!input_time_) {
     return initial_input_count_max;
   }
-  return std::max<std::size_t>(static_cast<std::size_t>(tick_ratio_ * tick_period / std::max(*input_time_, 1ns)), 1);
+  return std::max<std::size_t>(
+      static_cast<std::size_t>(tick_ratio_ * (1 - other_tick_ratio_) * tick_period / std::max(*input_time_, 1ns)), 1);
 }
 
 }  // namespace twinrender

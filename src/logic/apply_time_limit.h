@@ -9,7 +9,8 @@ namespace twinrender {
 struct SealSample;
 
 /// Bounds the inputs of an entry by the time that they take to apply, so that ticks continue however expensive the
-/// rules are. The time is at most 80% of a tick. It falls while the leader's other work or slower members need more.
+/// rules are. The time is at most 80% of what timers and other commands leave of a tick. It falls while the leader's
+/// other work or slower members need more.
 class ApplyTimeLimit {
  public:
   void add_sample(const SealSample& sample);
@@ -20,6 +21,7 @@ class ApplyTimeLimit {
   static constexpr double tick_ratio_max = 0.8;
 
   double tick_ratio_ = tick_ratio_max;
+  double other_tick_ratio_ = 0;  ///< A moving average of SealSample::other_apply_time.
   std::optional<Duration> input_time_;
   /// Follows the least delay of the members, which their distance causes.
   Duration base_delay_{};

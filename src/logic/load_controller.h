@@ -18,6 +18,7 @@ struct SealSample {
   std::size_t queued_input_count = 0;
   std::size_t queued_input_size = 0;
   std::optional<Duration> input_time = Duration{};  ///< See InputApplier::get_input_time().
+  Duration other_apply_time{};                      ///< Of the last applied entry, without its inputs.
 
   /// Returns commit_delay, or by how much most feed nodes exceed their ordinary lag if that is more.
   [[nodiscard]] Duration get_member_delay() const;

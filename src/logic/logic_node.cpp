@@ -69,8 +69,12 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   void apply_entry(TimePoint now, ByteView encoding) override {
     pacer_.record_entry(now, encoding.size());
     const TimePoint start_time = settings_.read_processing_clock();
+    const Duration& input_time = state_.get_input_applier().get_statistics().total_time;
+    const Duration previous_input_time = input_time;
     const TickEvents* events = replica_.apply_entry(encoding);
-    total_apply_time_ += settings_.read_processing_clock() - start_time;
+    const Duration apply_time = settings_.read_processing_clock() - start_time;
+    total_apply_time_ += apply_time;
+    other_apply_time_ = apply_time - (input_time - previous_input_time);
     if (events == nullptr) {
       return;
     }
@@ -437,7 +441,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
          .are_inputs_held = sequencer_->are_inputs_held(last_sealed_tick_),
          .queued_input_count = sequencer_->get_queued_input_count(),
          .queued_input_size = sequencer_->get_queued_input_size(),
-         .input_time = state_.get_input_applier().get_input_time()});
+         .input_time = state_.get_input_applier().get_input_time(),
+         .other_apply_time = other_apply_time_});
     sequencer_->set_limits(load_controller_->get_limits());
     sequencer_->set_input_count_max(load_controller_->get_input_count_max());
     if (sequencer_->get_in_flight_entry_count() >= in_flight_entry_count_max) {
@@ -561,6 +566,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   TimePoint now_;
   Replica replica_;
   Duration total_apply_time_{};
+  Duration other_apply_time_{};  ///< See SealSample.
   const LogicState& state_ = replica_.get_state();
   ClusterId cluster_id_ = 0;
   std::uint64_t fed_members_index_ = 0;  ///< The applied index at which feed_ last got the membership.

@@ -27,6 +27,18 @@ TEST(ExpensiveInputs, an_entry_under_overload_takes_at_most_a_tick_to_apply) {
   EXPECT_GT(apply_time, tick_period / 2);
 }
 
+TEST(ExpensiveInputs, a_leader_that_is_always_late_still_gives_inputs_a_third_of_a_tick) {
+  LoadController controller(LogicSettings{}.entry_size_limit_min, {});
+  for (int entry_index = 0; entry_index < 1000; ++entry_index) {
+    controller.add_sample({.seal_delay = 30ms,
+                           .commit_delay = entry_index % 2 == 0 ? 0ms : 100ms,
+                           .queued_input_count = 10'000,
+                           .queued_input_size = 220'000,
+                           .input_time = 10us});
+  }
+  EXPECT_GT(10us * controller.get_input_count_max(), tick_period / 3);
+}
+
 /// The first session also starts a timer that runs in every tick.
 class ExpensiveGame final : public MarkerGame {
  public:

@@ -25,6 +25,7 @@ class InputApplier {
   ~InputApplier();
 
   void set_settings(ApplySettings settings) { settings_ = std::move(settings); }
+  [[nodiscard]] TaskPool* get_pool() const { return settings_.pool; }
   /// payload must be valid until apply_inputs() returns.
   void add_input(SessionId session_id, ByteView payload) { inputs_.push_back({session_id, payload}); }
   /// Applies the inputs that were added since the last call, in their order.

@@ -49,9 +49,9 @@ void EntityStore::prepare_concurrent_reads() const {
   tick_start_index_.prepare_concurrent_queries(*this);
 }
 
-void EntityStore::discard_moves() {
-  current_index_.finish_moves(*this);
-  tick_start_index_.finish_moves(*this);
+void EntityStore::discard_moves(TaskPool* pool) {
+  current_index_.finish_moves(*this, pool);
+  tick_start_index_.finish_moves(*this, pool);
   moves_.clear();
 }
 
@@ -78,7 +78,7 @@ void EntityStore::store_entity(Entity entity) {
     const CellKey previous_key = stored->position == entity.position ? key : grid_.get_cell_key(stored->position);
     change.changed_bytes = find_changed_bytes(*stored, entity);
     if (stored->position != entity.position || stored->kind != entity.kind) {
-      moves_.push_back({describe_entity(*stored), describe_entity(entity), true, true});
+      moves_.push_back({describe_entity(*stored), describe_entity(entity), previous_key, key, true, true});
     }
     *stored = entity;
     if (previous_key != key) {
@@ -90,7 +90,7 @@ void EntityStore::store_entity(Entity entity) {
     }
   } else {
     entities_.insert(entity);
-    moves_.push_back({.next = describe_entity(entity), .has_next = true});
+    moves_.push_back({.next = describe_entity(entity), .next_key = key, .has_next = true});
     cell_index_.add_entity(key, entity.id);
   }
   changes_.push_back(change);
@@ -106,8 +106,9 @@ void EntityStore::erase_record(EntityId id) {
   if (const Entity* entity = find_entity(id)) {
     record_undo(entity_undo_log_, id, entity);
     hash_ -= hash_entity(*entity);
-    moves_.push_back({.previous = describe_entity(*entity), .has_previous = true});
-    remove_from_cell(get_cell_key(id), id);
+    const CellKey key = grid_.get_cell_key(entity->position);
+    moves_.push_back({.previous = describe_entity(*entity), .previous_key = key, .has_previous = true});
+    remove_from_cell(key, id);
     entities_.erase(id);
   }
 }

@@ -45,8 +45,8 @@ class EntityStore {
 
   /// Discards the record of the previous tick's changes.
   void begin_tick(Tick tick);
-  /// Makes find_nearest_at_tick_start() read the current state.
-  void discard_moves();
+  /// Makes find_nearest_at_tick_start() read the current state. pool, if any, updates the indexes of the queries.
+  void discard_moves(TaskPool* pool = nullptr);
   /// Unlike begin_tick(), it keeps the record of the changes.
   void set_tick(Tick tick) { tick_ = tick; }
   /// Removes and returns the earliest timer that is due, with ties broken by id.

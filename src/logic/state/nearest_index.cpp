@@ -1,111 +1,44 @@
 #include "logic/state/nearest_index.h"
 
-#include <absl/container/inlined_vector.h>
+#include <cmath>
+#include <numbers>
 
+#include "logic/apply/task_pool.h"
 #include "logic/state/entity_store.h"
+#include "logic/state/nearest_selection.h"
+#include "world/state_hash.h"
 
 namespace twinrender {
 namespace {
 
 /// Shifting each entity of a cell this many times costs about as much as loading the cell again.
 constexpr std::size_t shift_factor_max = 64;
+constexpr std::ptrdiff_t search_radius = 24;
+/// Their edits take about 100 us.
+constexpr std::size_t moves_per_thread_min = 500;
 
 constexpr auto get_sort_key = [](const NearbyEntity& entity) {
   return std::tuple(entity.position.east_cm, entity.position.north_cm, entity.id);
 };
 
-std::uint64_t square(std::int64_t value) {
-  return static_cast<std::uint64_t>(value) * static_cast<std::uint64_t>(value);
+/// Returns the index of the first entity of a sorted cell for which is_before is false. It starts where position would
+/// be among evenly spread entities, which takes about two cache misses instead of one per step of a binary search.
+std::ptrdiff_t search_cell(const Grid& grid, CellKey key, std::span<const NearbyEntity> entities,
+                           WorldPosition position, const auto& is_before) {
+  const std::ptrdiff_t size = std::ssize(entities);
+  const std::int64_t offset = std::clamp<std::int64_t>(grid.get_offset(key, position).first, 0, grid.get_cell_size());
+  const auto guess = static_cast<std::ptrdiff_t>(size * offset / grid.get_cell_size());
+  std::ptrdiff_t first = std::max<std::ptrdiff_t>(guess - search_radius, 0);
+  std::ptrdiff_t last = std::min(guess + search_radius, size);
+  prefetch_span(entities.subspan(first, last - first));
+  for (std::ptrdiff_t step = search_radius; first > 0 && !is_before(entities[first]); step *= 2) {
+    last = std::exchange(first, std::max<std::ptrdiff_t>(first - step, 0));
+  }
+  for (std::ptrdiff_t step = search_radius; last < size && is_before(entities[last - 1]); step *= 2) {
+    first = std::exchange(last, std::min(last + step, size));
+  }
+  return std::partition_point(entities.begin() + first, entities.begin() + last, is_before) - entities.begin();
 }
-
-/// The nearest of the entities that it is offered.
-class NearestSelection {
- public:
-  explicit NearestSelection(const NearestQuery& query) : query_(query), distance_max_(square(query.range_cm)) {}
-
-  /// No entity at a larger squared distance can be selected.
-  [[nodiscard]] std::uint64_t get_distance_max() const { return distance_max_; }
-  [[nodiscard]] std::size_t get_offered_count() const { return offered_count_; }
-
-  /// Returns whether entity is among the nearest so far.
-  bool offer_entity(const NearbyEntity& entity) {
-    ++offered_count_;
-    const std::uint64_t distance = compute_squared_distance(query_.center, entity.position);
-    return distance <= distance_max_ && add_candidate({distance, entity});
-  }
-
-  /// Offers those entities of a sorted cell that can be selected. None is nearer than north_gap_cm to the north or
-  /// south.
-  void offer_cell(std::span<const NearbyEntity> entities, std::int64_t north_gap_cm) {
-    const auto is_in_reach = [&](const NearbyEntity& entity) {
-      return compute_squared_distance({query_.center.east_cm, 0}, {entity.position.east_cm, 0}) +
-                 square(north_gap_cm) <=
-             distance_max_;
-    };
-    const auto middle = std::ranges::partition_point(
-        entities, [&](const NearbyEntity& entity) { return entity.position.east_cm < query_.center.east_cm; });
-    // Entities at one position are in id order, so the first that is refused ends their run.
-    for (auto entity = middle; entity != entities.end() && is_in_reach(*entity);) {
-      const WorldPosition position = entity->position;
-      const bool is_selected = offer_entity(*entity);
-      ++entity;
-      if (!is_selected && entity != entities.end() && entity->position == position) {
-        entity = std::partition_point(entity, entities.end(),
-                                      [&](const NearbyEntity& other) { return other.position == position; });
-      }
-    }
-    for (auto run_end = middle; run_end != entities.begin() && is_in_reach(run_end[-1]);) {
-      auto run_start = run_end - 1;
-      if (const WorldPosition position = run_start->position;
-          run_start != entities.begin() && run_start[-1].position == position) {
-        run_start = std::partition_point(entities.begin(), run_start,
-                                         [&](const NearbyEntity& other) { return other.position != position; });
-      }
-      std::ignore = std::all_of(run_start, run_end, [&](const NearbyEntity& entity) { return offer_entity(entity); });
-      run_end = run_start;
-    }
-  }
-
-  /// Keeps the bound of the distance.
-  void clear_candidates() { heap_.clear(); }
-
-  void write_result(std::vector<NearbyEntity>& result) {
-    std::ranges::sort(heap_, {}, get_rank);
-    result.resize(heap_.size());
-    std::ranges::transform(heap_, result.begin(), &Candidate::entity);
-  }
-
- private:
-  struct Candidate {
-    std::uint64_t distance = 0;
-    NearbyEntity entity;
-  };
-
-  static constexpr auto get_rank = [](const Candidate& candidate) {
-    return std::pair(candidate.distance, candidate.entity.id);
-  };
-
-  bool add_candidate(const Candidate& candidate) {
-    if (heap_.size() == query_.count_max) {
-      if (get_rank(candidate) > get_rank(heap_.front())) {
-        return false;
-      }
-      std::ranges::pop_heap(heap_, {}, get_rank);
-      heap_.pop_back();
-    }
-    heap_.push_back(candidate);
-    std::ranges::push_heap(heap_, {}, get_rank);
-    if (heap_.size() == query_.count_max) {
-      distance_max_ = heap_.front().distance;
-    }
-    return true;
-  }
-
-  NearestQuery query_;
-  std::uint64_t distance_max_;
-  std::size_t offered_count_ = 0;
-  absl::InlinedVector<Candidate, 64> heap_;  ///< The farthest is first.
-};
 
 }  // namespace
 
@@ -115,10 +48,30 @@ std::size_t NearestIndex::find_nearest(const EntityStore& store, const NearestQu
     result.clear();
     return 0;
   }
+  // Most candidates that a wide search accepts are displaced again, so it first tries the radius that holds a few more
+  // than count_max entities at the density of the center's cell.
+  const Grid& grid = store.get_grid();
+  const auto count_max = static_cast<double>(query.count_max);
+  const auto cell_entity_count = static_cast<double>(load_cell(store, grid.get_cell_key(query.center)).size());
+  const double area_ratio = (count_max + 2 * std::sqrt(count_max)) / (std::numbers::pi * (cell_entity_count + 1));
+  const double radius_cm = std::sqrt(area_ratio) * grid.get_view_range_cm() / Grid::neighborhood_radius;
+  std::size_t examined_count = 0;
+  if (area_ratio < 0.5 && radius_cm < query.range_cm) {
+    examined_count = search_rings(store, {query.center, static_cast<std::int32_t>(radius_cm), query.count_max}, result);
+    if (result.size() == query.count_max) {
+      return examined_count;
+    }
+  }
+  return examined_count + search_rings(store, query, result);
+}
+
+std::size_t NearestIndex::search_rings(const EntityStore& store, const NearestQuery& query,
+                                       std::vector<NearbyEntity>& result) {
   NearestSelection selection(query);
   const Grid& grid = store.get_grid();
   std::size_t cell_count = 0;
-  for (int radius = 0; square(grid.get_ring_gap_cm(query.center, radius)) <= selection.get_distance_max(); ++radius) {
+  for (int radius = 0; square_length(grid.get_ring_gap_cm(query.center, radius)) <= selection.get_distance_max();
+       ++radius) {
     // Beyond one cell per entity, reading every entity is cheaper.
     if (radius > Grid::neighborhood_radius && cell_count > store.get_entity_count()) {
       record_later_moves(store);
@@ -135,10 +88,18 @@ std::size_t NearestIndex::find_nearest(const EntityStore& store, const NearestQu
     }
     grid.visit_ring(query.center, radius, [&](CellKey key, std::int64_t east_gap_cm, std::int64_t north_gap_cm) {
       ++cell_count;
-      if (square(east_gap_cm) + square(north_gap_cm) <= selection.get_distance_max()) {
-        selection.offer_cell(load_cell(store, key), north_gap_cm);
+      if (square_length(east_gap_cm) + square_length(north_gap_cm) <= selection.get_distance_max()) {
+        const std::span<const NearbyEntity> entities = load_cell(store, key);
+        const auto is_west = [&](const NearbyEntity& entity) { return entity.position.east_cm < query.center.east_cm; };
+        if (!entities.empty()) {
+          selection.offer_cell(entities, search_cell(grid, key, entities, query.center, is_west), north_gap_cm);
+        }
       }
     });
+    // A near ring costs less than a selection.
+    if (radius >= Grid::neighborhood_radius) {
+      selection.tighten_bound();
+    }
   }
   selection.write_result(result);
   return selection.get_offered_count();
@@ -168,6 +129,9 @@ std::span<const NearbyEntity> NearestIndex::load_cell(const EntityStore& store, 
       entities.push_back(describe_entity(*store.find_entity(id)));
     }
   }
+  if (entities.empty()) {
+    return {};
+  }
   std::ranges::sort(entities, {}, get_sort_key);
   lock.lock();
   // A rehash moves the vectors, but not their elements.
@@ -179,7 +143,7 @@ void NearestIndex::record_later_moves(const EntityStore& store) {
   for (; recorded_move_count_ < moves.size(); ++recorded_move_count_) {
     const EntityMove& move = moves[recorded_move_count_];
     if (later_moved_ids_.insert(move.has_next ? move.next.id : move.previous.id).second && move.has_previous) {
-      later_moved_entities_[store.get_grid().get_cell_key(move.previous.position)].push_back(move.previous);
+      later_moved_entities_[move.previous_key].push_back(move.previous);
     }
   }
 }
@@ -191,7 +155,7 @@ void NearestIndex::merge_loaded_cells() {
   }
 }
 
-void NearestIndex::apply_moves(const EntityStore& store) {
+void NearestIndex::apply_moves(const EntityStore& store, TaskPool* pool) {
   const std::span<const EntityMove> moves = store.get_moves().subspan(applied_move_count_);
   if (moves.empty()) {
     return;
@@ -204,40 +168,63 @@ void NearestIndex::apply_moves(const EntityStore& store) {
     return;
   }
   ++batch_number_;
+  // Each cell belongs to one shard, which keeps the order of its edits.
+  const std::size_t shard_count =
+      pool != nullptr ? std::clamp<std::size_t>(moves.size() / moves_per_thread_min, 1, pool->get_thread_count()) : 1;
+  shards_.resize(std::max(shards_.size(), shard_count));
   const Grid& grid = store.get_grid();
+  const auto add_edit = [&](const CellEdit& edit) {
+    shards_[(extend_hash(0, edit.key) >> 32U) * shard_count >> 32U].edits.push_back(edit);
+  };
   for (const EntityMove& move : moves) {
-    const CellKey previous_key = grid.get_cell_key(move.previous.position);
-    const CellKey next_key = grid.get_cell_key(move.next.position);
-    if (move.has_previous && move.has_next && previous_key == next_key) {
-      edit_cell(next_key, &move.previous, &move.next);
+    if (move.has_previous && move.has_next && move.previous_key == move.next_key) {
+      add_edit({move.next_key, &move.previous, &move.next});
       continue;
     }
     if (move.has_previous) {
-      edit_cell(previous_key, &move.previous, nullptr);
+      add_edit({move.previous_key, &move.previous, nullptr});
     }
     if (move.has_next) {
-      edit_cell(next_key, nullptr, &move.next);
+      add_edit({move.next_key, nullptr, &move.next});
+    }
+  }
+  const auto run_shard = [&](std::size_t index) { apply_edits(grid, shards_[index]); };
+  shard_count > 1 ? pool->run_tasks(shard_count, shard_count, run_shard) : run_shard(0);
+  for (Shard& shard : std::span(shards_).first(shard_count)) {
+    std::ranges::for_each(shard.dropped_keys, [&](CellKey key) { cells_.erase(key); });
+    shard.dropped_keys.clear();
+    shard.edits.clear();
+  }
+}
+
+void NearestIndex::apply_edits(const Grid& grid, Shard& shard) {
+  constexpr std::size_t prefetch_distance = 8;
+  for (std::size_t index = 0; index < shard.edits.size(); ++index) {
+    cells_.prefetch(shard.edits[std::min(index + prefetch_distance, shard.edits.size() - 1)].key);
+    const CellEdit& edit = shard.edits[index];
+    if (const auto entry = cells_.find(edit.key);
+        entry != cells_.end() && !entry->second.entities.empty() && !try_edit_cell(grid, edit, entry->second)) {
+      entry->second.entities.clear();
+      shard.dropped_keys.push_back(edit.key);
     }
   }
 }
 
-void NearestIndex::finish_moves(const EntityStore& store) {
+void NearestIndex::finish_moves(const EntityStore& store, TaskPool* pool) {
   merge_loaded_cells();
-  apply_moves(store);
+  apply_moves(store, pool);
   recorded_move_count_ = applied_move_count_ = 0;
 }
 
-void NearestIndex::edit_cell(CellKey key, const NearbyEntity* previous, const NearbyEntity* next) {
-  const auto entry = cells_.find(key);
-  if (entry == cells_.end()) {
-    return;
-  }
-  SortedCell& cell = entry->second;
+bool NearestIndex::try_edit_cell(const Grid& grid, const CellEdit& edit, SortedCell& cell) const {
+  const NearbyEntity* previous = edit.previous;
+  const NearbyEntity* next = edit.next;
   std::vector<NearbyEntity>& entities = cell.entities;
   const auto find_index = [&](const NearbyEntity* entity) {
-    return entity == nullptr
-               ? std::ssize(entities)
-               : std::ranges::lower_bound(entities, get_sort_key(*entity), {}, get_sort_key) - entities.begin();
+    return entity == nullptr ? std::ssize(entities)
+                             : search_cell(grid, edit.key, entities, entity->position, [&](const NearbyEntity& other) {
+                                 return get_sort_key(other) < get_sort_key(*entity);
+                               });
   };
   const std::ptrdiff_t previous_index = find_index(previous);
   const std::ptrdiff_t next_index = find_index(next);
@@ -254,9 +241,7 @@ void NearestIndex::edit_cell(CellKey key, const NearbyEntity* previous, const Ne
   }
   cell.shifted_count = (std::exchange(cell.batch_number, batch_number_) == batch_number_ ? cell.shifted_count : 0) +
                        std::abs(next_index - previous_index);
-  if (entities.empty() || cell.shifted_count > shift_factor_max * entities.size()) {
-    cells_.erase(entry);
-  }
+  return !entities.empty() && cell.shifted_count <= shift_factor_max * entities.size();
 }
 
 }  // namespace twinrender

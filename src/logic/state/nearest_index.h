@@ -10,11 +10,14 @@
 namespace twinrender {
 
 class EntityStore;
+class TaskPool;
 
 /// An entity was created or erased, or its position or kind changed.
 struct EntityMove {
-  NearbyEntity previous;  ///< Valid if has_previous.
-  NearbyEntity next;      ///< Valid if has_next.
+  NearbyEntity previous;  ///< Valid if has_previous, like previous_key.
+  NearbyEntity next;      ///< Valid if has_next, like next_key.
+  CellKey previous_key = 0;
+  CellKey next_key = 0;
   bool has_previous = false;
   bool has_next = false;
 };
@@ -45,10 +48,10 @@ struct NearestQuery {
 /// k of them examines about sqrt(n * k). Every call takes the same store.
 class NearestIndex {
  public:
-  /// Extends the prefix to all of the store's moves. It writes nothing if there is no new move.
-  void apply_moves(const EntityStore& store);
+  /// Extends the prefix to all of the store's moves. It writes nothing if there is no new move. pool may be null.
+  void apply_moves(const EntityStore& store, TaskPool* pool = nullptr);
   /// Applies the store's moves, which the store then discards.
-  void finish_moves(const EntityStore& store);
+  void finish_moves(const EntityStore& store, TaskPool* pool);
   /// Makes find_nearest() thread-safe until the store changes.
   void prepare_concurrent_queries(const EntityStore& store) { record_later_moves(store); }
   /// Replaces result with that of World::find_nearest(). Returns the number of entities that it has examined.
@@ -56,13 +59,29 @@ class NearestIndex {
 
  private:
   struct SortedCell {
-    std::vector<NearbyEntity> entities;  ///< In ascending order of east_cm, north_cm and id.
+    std::vector<NearbyEntity> entities;  ///< By east_cm, north_cm and id. Empty only while it is dropped.
     std::uint64_t batch_number = 0;
     std::size_t shifted_count = 0;  ///< The entities that the moves of batch_number have shifted.
   };
 
-  /// Takes the move of an entity from previous to next within one cell. Either may be null.
-  void edit_cell(CellKey key, const NearbyEntity* previous, const NearbyEntity* next);
+  /// The move of an entity from previous to next within one cell. Either may be null.
+  struct CellEdit {
+    CellKey key = 0;
+    const NearbyEntity* previous = nullptr;
+    const NearbyEntity* next = nullptr;
+  };
+
+  struct Shard {
+    std::vector<CellEdit> edits;
+    std::vector<CellKey> dropped_keys;
+  };
+
+  /// Calls for different shards may run concurrently. It empties the cells that it drops.
+  void apply_edits(const Grid& grid, Shard& shard);
+  /// Returns false if the cell has become empty, or is cheaper to load again.
+  [[nodiscard]] bool try_edit_cell(const Grid& grid, const CellEdit& edit, SortedCell& cell) const;
+  /// As find_nearest(), for a valid query.
+  std::size_t search_rings(const EntityStore& store, const NearestQuery& query, std::vector<NearbyEntity>& result);
   void record_later_moves(const EntityStore& store);
   /// The result is valid until the next apply_moves() or finish_moves().
   [[nodiscard]] std::span<const NearbyEntity> load_cell(const EntityStore& store, CellKey key);
@@ -72,6 +91,7 @@ class NearestIndex {
   /// The cells that queries have loaded since the last moves, which leaves cells_ read-only for them.
   absl::flat_hash_map<CellKey, SortedCell> loaded_cells_;
   std::unique_ptr<std::mutex> loaded_cells_mutex_ = std::make_unique<std::mutex>();
+  std::vector<Shard> shards_;
   std::uint64_t batch_number_ = 0;  ///< Counts the calls that have applied moves.
   std::size_t applied_move_count_ = 0;
   /// The moves after the prefix, up to recorded_move_count_: their entities, and where these were before.
