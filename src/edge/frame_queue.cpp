@@ -9,7 +9,7 @@ namespace {
 constexpr Duration backlog_wait_time = tick_period / 2;
 /// Gives each instance a picture that is hardly older than at the lowest frame rate.
 constexpr Duration starvation_time = 300ms;
-/// A client probes other servers after a silence of 45 ms.
+/// A client probes other servers after this silence.
 constexpr Duration keepalive_interval = 2 * tick_period;
 /// The order by deadline uses the slack of all sessions, so a new backlog leaves this share of them in it. The share
 /// falls to 0 within deferral_time.
@@ -67,7 +67,7 @@ void FrameQueue::prioritize_frames(TimePoint now) {
 }
 
 void FrameQueue::send_keepalives(TimePoint now, absl::FunctionRef<void(std::size_t index)> send_status) {
-  if (now < deferral_start_time_) {
+  if (deferral_start_time_ == never) {
     return;
   }
   for (const DueFrame& frame : due_frames_) {

@@ -41,42 +41,6 @@ class FailureDetectorTest : public testing::Test {
   SourceSample source{.activity_time = now, .state_tick = get_current_tick(), .round_trip = round_trip};
 };
 
-TEST_F(FailureDetectorTest, silence_without_a_witness_is_only_suspect) {
-  EXPECT_EQ(assess_health(), SourceHealth::healthy);
-  EXPECT_EQ(detector.get_deadline(), now + silence_timeout);
-  record_current_witness();
-  EXPECT_EQ(run_until_failure(10s, [] {}), std::nullopt);
-  EXPECT_EQ(assess_health(), SourceHealth::suspect);
-}
-
-TEST_F(FailureDetectorTest, silence_fails_one_timeout_and_round_trip_after_a_witness) {
-  ASSERT_EQ(run_until_failure(1s, [] {}), std::nullopt);
-  EXPECT_EQ(run_until_failure(1s, [&] { record_current_witness(); }), silence_timeout + round_trip);
-  EXPECT_EQ(assess_health(), SourceHealth::silent);
-}
-
-TEST_F(FailureDetectorTest, silence_beyond_the_lease_fails_at_the_first_witness) {
-  ASSERT_EQ(run_until_failure(7s, [] {}), std::nullopt);
-  EXPECT_EQ(run_until_failure(1s, [&] { record_current_witness(); }), 0ms);
-}
-
-TEST_F(FailureDetectorTest, a_stall_of_100_ms_between_two_frames_fails_no_source) {
-  EXPECT_EQ(run_until_failure(100ms + tick_period, [&] { record_current_witness(); }), std::nullopt);
-  EXPECT_NE(run_until_failure(tick_period, [&] { record_current_witness(); }), std::nullopt);
-}
-
-TEST_F(FailureDetectorTest, a_datagram_of_the_source_discards_the_witness) {
-  ASSERT_EQ(run_until_failure(80ms, [&] { record_current_witness(); }), std::nullopt);
-  deliver_state({});
-  EXPECT_EQ(run_until_failure(1s, [] {}), std::nullopt);
-}
-
-TEST_F(FailureDetectorTest, a_queue_extends_the_timeout_by_its_delay) {
-  source.queueing_delay = 200ms;
-  ASSERT_EQ(run_until_failure(1s, [] {}), std::nullopt);
-  EXPECT_EQ(run_until_failure(1s, [&] { record_current_witness(); }), silence_timeout + round_trip + 200ms);
-}
-
 TEST_F(FailureDetectorTest, an_ended_stream_fails_without_a_witness) {
   source.has_ended = true;
   EXPECT_EQ(assess_health(), SourceHealth::silent);

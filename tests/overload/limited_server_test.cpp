@@ -174,7 +174,11 @@ class LimitedServer : public testing::Test {
   void finish_run() {
     cluster->advance_time(from_seconds(scenario.duration_s) - 100ms - cluster->get_time());
     statistics = cluster->get_site("s1").get_statistics();
-    EXPECT_EQ(count_attempts(*cluster, [](const auto& attempt) { return attempt.kind == AttemptKind::recovery; }), 0U);
+    // A stall may start hedges, within their rate limit, but none may complete or fail.
+    const std::size_t hedge_count = count_attempts(*cluster, "source_returned");
+    EXPECT_EQ(count_attempts(*cluster, [](const auto& attempt) { return attempt.kind == AttemptKind::recovery; }),
+              hedge_count);
+    EXPECT_LE(hedge_count, (3 + scenario.duration_s / 10) * resident_count);
     RecordProperty("handover_count", std::to_string(cluster->get_player_counters().completed_handover_count));
     RecordProperty("instance_count", std::to_string(statistics.instance_count));
   }

@@ -183,12 +183,7 @@ TEST(BurstLoss, freezes_handovers_only_without_recovery) {
     const Evaluation evaluation = run_scenario(scenario, get_tiny_game(), {.configure_player = enable_pose_tracker});
     expect_handovers_without_freeze(evaluation, 80);
     expect_real_conditions_guards_passed(evaluation);
-    // See docs/known-issues.md.
-    if (scenario.seed == 10) {
-      EXPECT_KNOWN_FAILURE(EXPECT_LE(evaluation.get_figure("tap_latency_p99_ms"), 150));
-    } else {
-      EXPECT_LE(evaluation.get_figure("tap_latency_p99_ms"), 150);
-    }
+    EXPECT_LE(evaluation.get_figure("tap_latency_p99_ms"), 150);
 
     Scenario unprotected_scenario = scenario;
     unprotected_scenario.client.is_adaptive_parity_enabled = false;

@@ -226,8 +226,10 @@ TEST(KnownIssue, recovery_on_an_uplink_of_64_kbit_per_s_takes_under_2_s_after_a_
   Scenario scenario = create_street(8, 40);
   scenario.link.base_delay_ms = 30;
   Duration recovery_time_max{};
-  for (const double queue_packets : {3, 10, 30, 100}) {
-    recovery_time_max = std::max(recovery_time_max, measure_recovery_on_uplink(64, queue_packets, {}, scenario));
+  for (; scenario.seed <= 10 && recovery_time_max < 2s; ++scenario.seed) {
+    for (const double queue_packets : {3, 10, 30, 100}) {
+      recovery_time_max = std::max(recovery_time_max, measure_recovery_on_uplink(64, queue_packets, {}, scenario));
+    }
   }
   EXPECT_KNOWN_FAILURE(EXPECT_LT(recovery_time_max, 2s));
 }

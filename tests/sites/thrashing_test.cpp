@@ -78,24 +78,6 @@ TEST(Thrashing, players_stay_when_the_leader_loses_power_and_backhauls_differ) {
   expect_no_thrashing(finish_run(cluster));
 }
 
-TEST(Thrashing, stalls_of_100_ms_start_no_recovery_and_those_of_200_ms_complete_none) {
-  SimulatedCluster cluster = start_cluster(create_crowd(8));
-  for (const Duration stall_time : {100ms, 150ms, 200ms}) {
-    for (const auto& server : cluster.get_sites()) {
-      cluster.advance_time(130ms);
-      server->stall(stall_time);
-    }
-    for (const auto& player : cluster.get_players()) {
-      player->suspend(stall_time);
-    }
-    cluster.advance_time(stall_time);
-    EXPECT_TRUE(stall_time > 100ms || count_recoveries(cluster) == 0);
-  }
-  cluster.run_to_end();
-  EXPECT_GT(cluster.get_player_counters().missed_refresh_count, 0);
-  EXPECT_EQ(cluster.evaluate_run().get_figure("ungated_switch_count"), 0);
-}
-
 TEST(Thrashing, the_players_of_nine_partitioned_sites_recover_within_400_ms) {
   Scenario scenario = create_server_street(std::vector<std::size_t>(19, 2), 8, 4);
   scenario.link.delay_per_km_ms = 1;

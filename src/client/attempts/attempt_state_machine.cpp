@@ -14,9 +14,6 @@ namespace {
 
 using namespace attempt_state;
 
-/// The timeout of a state that waits for one step. It outlasts a leader failover, during which no attach commits, and
-/// lets a fourth site succeed within 2 s.
-constexpr Duration step_timeout = 450ms;
 constexpr int late_replacement_count_max = 3;
 /// A queue on the radio passes a frame of either stream now and then, but not this many of one and none of the other.
 constexpr int starvation_frame_count_min = 4;
@@ -36,8 +33,6 @@ constexpr float loss_share_excess_max = 0.12F;
 constexpr float heavy_loss_share = 0.15F;
 /// Outlasts the effect of one loss burst.
 constexpr Duration lossy_twin_timeout = 1s;
-/// Outlasts a 200 ms stall of a virtual machine. A replacement is requested earlier, so that it is ready by then.
-constexpr Duration ungated_switch_silence_min = 230ms;
 
 bool has_renderer_failed(const Stream& stream) {
   const std::optional<StreamEnd>& end = stream.get_end();
@@ -82,6 +77,7 @@ void AttemptStateMachine::record_probe_result(TimePoint now, const Candidate& se
     first_state_tick_ = status.state_tick;
   }
   if (source_) {
+    detector_.get_silence().record_probe_reply(now, round_trip, server.site.id == source_->get_site().id);
     // Jitter looks like a queue, and only an attempt tells them apart.
     const bool has_recent_attempt = now - starvation_attempt_time_ < damping_window;
     const bool is_trial_due = search_ && search_->is_prolonged(now) && !has_recent_attempt;
@@ -125,8 +121,9 @@ bool AttemptStateMachine::handle_stream_datagram(TimePoint now, StreamEpoch stre
     return true;
   }
   if (stream != source_.get()) {
-    detector_.record_witness(now, stream->get_status().state_tick, context_.timeline.get_current_tick(now),
-                             stream->get_round_trip() + context_.link.get_estimate().excess_delay);
+    const Duration round_trip = stream->get_round_trip() + context_.link.get_estimate().excess_delay;
+    detector_.get_silence().record_twin_datagram(now, round_trip);
+    detector_.record_witness(now, stream->get_status().state_tick, context_.timeline.get_current_tick(now), round_trip);
   }
   return true;
 }
@@ -135,7 +132,7 @@ void AttemptStateMachine::record_twin_frame(TimePoint now) {
   attempt_->timely_frame_count = health_ == SourceHealth::healthy ? 0 : attempt_->timely_frame_count + 1;
   if (auto* replacing = std::get_if<Replacing>(&state_); replacing != nullptr && health_ == SourceHealth::starved &&
                                                          attempt_->timely_frame_count <= starvation_frame_count_min) {
-    replacing->deadline = std::max(replacing->deadline, now + step_timeout);
+    replacing->deadline = std::max(replacing->deadline, now + attempt_timeout);
   }
 }
 
@@ -149,7 +146,10 @@ void AttemptStateMachine::advance_state(TimePoint now) {
     reporter_.finish_settling();
   }
   assess_source(now);
-  if (attempt_ && attempt_->summary.kind == AttemptKind::recovery && health_ == SourceHealth::healthy) {
+  // Only the admission, which may be in flight, lets the client release the instance.
+  const auto* requesting = std::get_if<Requesting>(&state_);
+  if (attempt_ && attempt_->summary.kind == AttemptKind::recovery && health_ == SourceHealth::healthy &&
+      (requesting == nullptr || now >= requesting->retransmission_time)) {
     fail_attempt(now, AttemptReason::source_returned);
   }
   if (std::holds_alternative<Probing>(state_) && health_ != SourceHealth::healthy) {
@@ -163,11 +163,13 @@ void AttemptStateMachine::advance_state(TimePoint now) {
 }
 
 TimePoint AttemptStateMachine::get_deadline(TimePoint now) const {
-  const TimePoint state_deadline =
-      std::visit(Overloaded{[](const Closed&) { return never; },
-                            // Site selection is not urgent, so it needs no wakeup of its own.
-                            [](const Idle&) { return never; }, [](const auto& state) { return state.deadline; }},
-                 state_);
+  const TimePoint state_deadline = std::visit(
+      Overloaded{[](const Closed&) { return never; },
+                 // Site selection needs no wakeup of its own, except that a hedge cannot wait for the next tick.
+                 [&](const Idle&) { return is_hedge_due(now) ? now + retransmission_interval / 4 : never; },
+                 [&](const Requesting& state) { return std::min(state.deadline, get_retransmission_time(state)); },
+                 [](const auto& state) { return state.deadline; }},
+      state_);
   return std::min(state_deadline, detector_.get_deadline() > now ? detector_.get_deadline() : never);
 }
 
@@ -188,7 +190,8 @@ void AttemptStateMachine::assess_source(TimePoint now) {
     return;
   }
   source_->record_next_tick(now, context_.requested_tick + 1);
-  health_ = assess_source_health(now, detector_, context_, *source_, is_display_paused(now));
+  health_ = assess_source_health(now, detector_, context_, *source_, is_display_paused(now),
+                                 attempt_ && attempt_->summary.kind == AttemptKind::handover);
   replacement_backoff_.record_health(now, health_ == SourceHealth::healthy);
   if (health_ == SourceHealth::healthy && !source_->has_slow_feed()) {
     context_.timeline.record_required_delay(now,
@@ -210,6 +213,9 @@ void AttemptStateMachine::update_search(TimePoint now) {
     search_ = std::make_unique<SiteSearch>(now, create_search_environment(context_),
                                            source_ ? AttemptKind::recovery : AttemptKind::join,
                                            source_ ? std::min(source_->get_round_trip(), long_round_trip) : Duration{});
+    if (source_ && !source_->get_end()) {
+      search_->set_source(source_->get_site().id);
+    }
     if (should_limit_retransmissions()) {
       search_->limit_retransmission_rate(now);
     }
@@ -239,7 +245,7 @@ void AttemptStateMachine::advance_from(TimePoint now, Idle& state) {
   state.deadline = std::min(now + selection_interval, reporter_.get_deadline());
   if (const std::optional<HandoverPlan> plan = planner_.plan_handover(now, get_handover_conditions(now))) {
     state_ = Probing{
-        now + step_timeout, plan->departure,
+        now + attempt_timeout, plan->departure,
         DestinationProbe(now, context_.selector, plan->site_position, context_.settings.credentials.token.session_id,
                          source_->get_round_trip(), context_.last_handshake_tag)};
   }
@@ -274,11 +280,15 @@ void AttemptStateMachine::advance_from(TimePoint now, Probing& state) {
   }
 }
 
+TimePoint AttemptStateMachine::get_retransmission_time(const Requesting& state) const {
+  return std::max(state.retransmission_time, search_ ? search_->get_queue_end_time() : distant_past);
+}
+
 void AttemptStateMachine::advance_from(TimePoint now, Requesting& state) {
   state.deadline = attempt_->start_time + get_response_timeout();
   if (now >= state.deadline) {
     fail_attempt(now, AttemptReason::no_reply);
-  } else if (now >= std::max(state.retransmission_time, search_ ? search_->get_queue_end_time() : distant_past)) {
+  } else if (now >= get_retransmission_time(state)) {
     state.retransmission_time =
         now + std::max(get_retransmission_interval(now - attempt_->start_time), get_queueing_delay() / 2);
     send_attach_request(now);
@@ -318,7 +328,7 @@ void AttemptStateMachine::advance_from(TimePoint now, Replacing& state) {
     // As after a refusal, the server gets no penalty. Its renderer enters its pool.
     fail_attempt(now, AttemptReason::twin_late, reply_timeout);
     start_attempt(now, search_->get_kind(), *destination);
-  } else if (!try_await_twin(now, step_timeout + attempt_->destination.round_trip, state.deadline)) {
+  } else if (!try_await_twin(now, attempt_timeout + attempt_->destination.round_trip, state.deadline)) {
     const StreamStatus& status = attempt_->twin->get_status();
     if (!is_display_paused(now) && !is_state_stale(status.state_tick, get_sealing_tick(status.clock))) {
       late_replacement_count_ = std::min(late_replacement_count_ + 1, late_replacement_count_max);
@@ -368,7 +378,9 @@ SearchCriteria AttemptStateMachine::get_search_criteria(TimePoint now) const {
   if (health_ == SourceHealth::lagging) {
     criteria.state_tick_min = detector_.get_required_state_tick();
     criteria.is_lag_shared = detector_.is_lag_shared(now);
-  } else if (health_ == SourceHealth::starved) {
+  }
+  criteria.is_hedge = is_hedge_due(now);
+  if (criteria.is_hedge || health_ == SourceHealth::starved) {
     criteria.excluded_site_id = source_->get_site().id;
   }
   return criteria;
@@ -506,7 +518,7 @@ Duration AttemptStateMachine::get_replacement_timeout(TimePoint now) const {
   // No status shows a slow path to the leader. Once other sites have had their turn, only a longer wait can succeed.
   const bool should_back_off = late_replacement_count_ == late_replacement_count_max ||
                                context_.selector.get_penalty_end_time(destination.site.id) > now;
-  return step_timeout * (should_back_off ? 1 + late_replacement_count_ : 1) + destination.round_trip +
+  return attempt_timeout * (should_back_off ? 1 + late_replacement_count_ : 1) + destination.round_trip +
          get_queueing_delay() + commit_time;
 }
 
@@ -544,18 +556,19 @@ Duration AttemptStateMachine::get_response_timeout() const {
   // The radio may explain a source that is suspect or starved, and then delays the destination too. With each silent
   // replacement, a slow uplink becomes the likelier cause.
   const Duration timeout = has_source_failed() && health_ != SourceHealth::starved
-                               ? std::min(reply_timeout * (1 + silent_replacement_count_), step_timeout)
-                               : step_timeout;
+                               ? std::min(reply_timeout * (1 + silent_replacement_count_), attempt_timeout)
+                               : attempt_timeout;
   return timeout + attempt_->destination.round_trip + get_queueing_delay();
 }
 
 bool AttemptStateMachine::is_source_lost(TimePoint now) const {
   return health_ == SourceHealth::silent &&
-         (!source_ || source_->get_end() || now - source_->get_receive_time() >= ungated_switch_silence_min);
+         (!source_ || source_->get_end() || now >= detector_.get_silence().get_switch_time());
 }
 
 Stream* AttemptStateMachine::get_displayable_twin(TimePoint now) const {
-  const bool may_source_return = health_ == SourceHealth::silent && !is_source_lost(now);
+  const bool is_recovery = attempt_ && attempt_->summary.kind == AttemptKind::recovery;
+  const bool may_source_return = is_hedge_due(now) || (is_recovery && !has_source_failed());
   const bool may_radio_starve =
       health_ == SourceHealth::starved && attempt_ && attempt_->timely_frame_count < starvation_frame_count_min;
   return may_source_return || may_radio_starve ? nullptr : get_twin();
@@ -571,7 +584,7 @@ bool AttemptStateMachine::is_near_handover() const {
 }
 
 bool AttemptStateMachine::is_display_paused(TimePoint now) const {
-  return now - refresh_time_ > step_timeout;
+  return now - refresh_time_ > attempt_timeout;
 }
 
 Duration AttemptStateMachine::get_state_transit_time() const {
@@ -655,7 +668,7 @@ void AttemptStateMachine::switch_to_twin(TimePoint now, TimePoint display_time, 
   reporter_.report_switch({attempt->start_time, std::move(summary)}, display_time);
   state_ = Idle{};
   search_.reset();
-  detector_ = {};
+  detector_.reset_source();
   health_ = SourceHealth::healthy;
 }
 

@@ -77,7 +77,7 @@ class AttemptStateMachine {
   [[nodiscard]] std::string_view get_destination_site_id() const;
   /// Returns whether another site has answered during the source's silence, and the source has not failed yet.
   [[nodiscard]] bool is_source_awaited() const {
-    return health_ == SourceHealth::suspect && !attempt_ && detector_.has_witness();
+    return health_ == SourceHealth::suspect && !attempt_ && detector_.get_silence().has_witness();
   }
   /// True without a source, or once it has failed by a silence that no stall explains.
   [[nodiscard]] bool is_source_lost(TimePoint now) const;
@@ -92,6 +92,11 @@ class AttemptStateMachine {
   /// True during the search for a source's replacement, unless the link was losing many datagrams.
   [[nodiscard]] bool should_limit_retransmissions() const;
   [[nodiscard]] bool has_source_failed() const { return health_ > SourceHealth::suspect; }
+  /// True while a silent source needs a replacement, but may still return.
+  [[nodiscard]] bool is_hedge_due(TimePoint now) const {
+    return health_ == SourceHealth::silent && !is_source_lost(now);
+  }
+  [[nodiscard]] TimePoint get_retransmission_time(const attempt_state::Requesting& state) const;
   [[nodiscard]] bool is_display_paused(TimePoint now) const;
   /// True if the twin takes over from a source that has failed, while no frame is displayed.
   [[nodiscard]] bool should_switch_without_refresh(TimePoint now) const;

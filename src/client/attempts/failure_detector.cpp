@@ -19,10 +19,6 @@ constexpr Duration restart_tolerance = 1400ms;
 constexpr Duration backlog_duration_max = 8s;
 /// The limit of 2 s, less a recovery of 400 ms and one that fails after 450 ms.
 constexpr Duration shared_lag_gap_max = 1150ms;
-/// Bounds what a queue on the downlink adds to the timeout, which leaves time for two recoveries within 2 s.
-constexpr Duration timeout_extension_max = 600ms;
-/// The default lease of an instance whose client is silent.
-constexpr Duration instance_lease = 6s;
 /// Outlasts the interval of the lowest frame rate.
 constexpr Duration frame_timeout = 300ms;
 
@@ -30,10 +26,6 @@ constexpr Duration frame_timeout = 300ms;
 
 void FailureDetector::record_witness(TimePoint now, Tick state_tick, Tick current_tick, Duration round_trip,
                                      bool is_queue_free) {
-  if (!witness_time_ && now >= silence_suspicion_time_) {
-    witness_time_ = now;
-    witness_round_trip_ = round_trip;
-  }
   if (now >= starvation_suspicion_time_ && is_queue_free && round_trip <= long_round_trip && state_tick != 0 &&
       !is_state_stale(state_tick, current_tick)) {
     // Only consecutive rounds of probes confirm, since the radio may have been out between any others.
@@ -67,7 +59,8 @@ SourceHealth FailureDetector::assess_health(TimePoint now, const SourceSample& s
     }
     backlog_end_time_ = now + backlog_duration_max;
   }
-  SourceHealth health = assess_silence(now, source);
+  SourceHealth health = silence_.assess_health(now, source, hedge_allowance_);
+  deadline_ = silence_.get_deadline();
   health = health == SourceHealth::healthy ? assess_lag(now, source, current_tick) : health;
   const SourceHealth frame_health = assess_frames(now, source, current_tick);
   return health > SourceHealth::suspect ? health : std::max(health, frame_health);
@@ -88,28 +81,10 @@ SourceHealth FailureDetector::assess_frames(TimePoint now, const SourceSample& s
   return now < starvation_suspicion_time_ ? SourceHealth::healthy : SourceHealth::suspect;
 }
 
-SourceHealth FailureDetector::assess_silence(TimePoint now, const SourceSample& source) {
-  silence_suspicion_time_ = source.activity_time + silence_timeout;
-  if (witness_time_ < silence_suspicion_time_) {
-    witness_time_.reset();
-  }
-  if (now < silence_suspicion_time_) {
-    deadline_ = silence_suspicion_time_;
-    return SourceHealth::healthy;
-  }
-  if (witness_time_ && *witness_time_ - source.activity_time > instance_lease) {
-    deadline_ = *witness_time_;
-    return SourceHealth::silent;
-  }
-  // After a radio outage or an address change, the source resumes one round trip later than a probe's reply.
-  // The source's delays were measured before its silence, and the witness shows how much of them can remain.
-  const Duration extension =
-      std::min({source.round_trip + std::clamp(source.queueing_delay, Duration{}, timeout_extension_max),
-                witness_round_trip_ + long_round_trip, timeout_extension_max + long_round_trip});
-  deadline_ = witness_time_
-                  ? std::max(*witness_time_ + silence_timeout + extension, source.activity_time + reply_timeout)
-                  : never;
-  return now >= deadline_ ? SourceHealth::silent : SourceHealth::suspect;
+void FailureDetector::reset_source() {
+  const BurstAllowance hedge_allowance = hedge_allowance_;
+  *this = {};
+  hedge_allowance_ = hedge_allowance;
 }
 
 SourceHealth FailureDetector::assess_lag(TimePoint now, const SourceSample& source, Tick current_tick) {

@@ -2,35 +2,9 @@
 
 #include <optional>
 
-#include "client/sites/probe_scheduler.h"
+#include "client/attempts/silence_detector.h"
 
 namespace twinrender {
-
-enum class SourceHealth : std::uint8_t {
-  healthy,
-  suspect,  ///< Silent, stale or without frames. The radio or the logic tier may be the cause, so sites are probed.
-  silent,   ///< Failed: silent while a witness is heard.
-  lagging,  ///< Failed: its state trails a witness's.
-  starved,  ///< Failed: it delivers no timely frame, while a witness answers promptly.
-};
-
-/// The latest measurements of the serving stream.
-struct SourceSample {
-  /// The last time at which the stream delivered a datagram, or had no requested frame to deliver.
-  TimePoint activity_time;
-  Tick state_tick = 0;
-  Duration feed_delay{};
-  Duration round_trip{};
-  /// The delay of the latest datagram above the path's least.
-  Duration queueing_delay{};
-  bool has_ended = false;
-  /// The newest that the client has seen. It changes when the logic tier restarts.
-  std::uint64_t clock_epoch = 0;
-  /// The newest decoded tick, or 0 if its frame was far too late.
-  Tick timely_tick = 0;
-  /// False while the device's requests, display or decoder explain a lack of frames.
-  bool is_frame_expected = false;
-};
 
 /// Declares the source failed once a witness has been ahead of it for one timeout. A witness is a twin or a probed
 /// site, so an outage of the radio or the logic tier, which stops all of them, fails no source. A lag
@@ -56,7 +30,10 @@ class FailureDetector {
   [[nodiscard]] bool is_lag_shared(TimePoint now) const {
     return now < std::max(shared_lag_end_time_, backlog_end_time_);
   }
-  [[nodiscard]] bool has_witness() const { return witness_time_.has_value(); }
+  [[nodiscard]] SilenceDetector& get_silence() { return silence_; }
+  [[nodiscard]] const SilenceDetector& get_silence() const { return silence_; }
+  /// Call it when another stream becomes the source. The hedges' token bucket keeps its balance.
+  void reset_source();
 
  private:
   /// A witness's state that the source has not reached.
@@ -66,18 +43,15 @@ class FailureDetector {
     TimePoint deadline;
   };
 
-  SourceHealth assess_silence(TimePoint now, const SourceSample& source);
   SourceHealth assess_lag(TimePoint now, const SourceSample& source, Tick current_tick);
   SourceHealth assess_frames(TimePoint now, const SourceSample& source, Tick current_tick);
   /// Returns the time before which a lag fails no source, whatever a witness's lead.
   [[nodiscard]] TimePoint get_lag_tolerance_end_time(TimePoint now) const;
 
   TimePoint deadline_ = never;
-  /// When the current silence became suspect, and when a witness was first heard since then.
-  TimePoint silence_suspicion_time_ = never;
-  std::optional<TimePoint> witness_time_;
-  Duration witness_round_trip_{};  ///< At witness_time_.
-  /// The same for the current lack of timely frames, and a prompt witness with a current state.
+  SilenceDetector silence_;
+  BurstAllowance hedge_allowance_{damping_window};
+  /// When the lack of timely frames became suspect, and when a prompt witness with a current state was first heard.
   TimePoint starvation_suspicion_time_ = never;
   std::optional<TimePoint> starvation_witness_time_;
   Tick timely_tick_ = 0;

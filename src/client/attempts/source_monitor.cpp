@@ -22,16 +22,19 @@ Tick get_status_tick(TimePoint now, const PresentationTimeline& timeline, const 
 }
 
 SourceHealth assess_source_health(TimePoint now, FailureDetector& detector, const ClientContext& context,
-                                  const Stream& source, bool is_display_paused) {
+                                  const Stream& source, bool is_display_paused, bool has_overlap) {
   const StreamStatus& status = source.get_status();
   const DecoderFeedback& feedback = source.get_feedback();
   // A source that has delivered its frames early may use that time to wait for a request or a state.
   const TimePoint delivered_time = context.timeline.get_arrival_deadline(source.get_newest_tick()) - base_slack;
   const TimePoint activity_time =
       std::min(std::max(source.get_activity_time(), delivered_time), source.get_receive_time() + idle_time_max);
+  // On a slow uplink, a frame whose update is omitted leaves at its deadline.
+  const Duration send_delay =
+      context.rate.get_budget().pacing_gap + get_tick_duration(context.uplink.get_update_interval() - 1);
   return detector.assess_health(
       now,
-      {.activity_time = activity_time + std::min(context.rate.get_budget().pacing_gap, idle_time_max),
+      {.activity_time = activity_time + std::min(send_delay, idle_time_max),
        .state_tick = status.state_tick,
        .feed_delay = status.feed_delay,
        .round_trip = source.get_round_trip(),
@@ -40,7 +43,9 @@ SourceHealth assess_source_health(TimePoint now, FailureDetector& detector, cons
        .clock_epoch = context.timeline.get_clock_epoch(),
        .timely_tick = get_timely_tick(context.timeline, source),
        .is_frame_expected = context.requested_tick > feedback.decoded_tick && !is_display_paused &&
-                            feedback.failed_tick <= feedback.decoded_tick},
+                            feedback.failed_tick <= feedback.decoded_tick,
+       .has_overlap = has_overlap,
+       .is_stall_expected = status.should_evacuate},
       get_status_tick(now, context.timeline, status));
 }
 

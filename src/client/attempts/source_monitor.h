@@ -12,6 +12,6 @@ namespace twinrender {
 [[nodiscard]] Tick get_status_tick(TimePoint now, const PresentationTimeline& timeline, const StreamStatus& status);
 /// Returns the result of FailureDetector::assess_health() for source.
 [[nodiscard]] SourceHealth assess_source_health(TimePoint now, FailureDetector& detector, const ClientContext& context,
-                                                const Stream& source, bool is_display_paused);
+                                                const Stream& source, bool is_display_paused, bool has_overlap);
 
 }  // namespace twinrender

@@ -229,7 +229,9 @@ DecodedFramePointer Presenter::try_switch(TimePoint now, TimePoint display_time,
   const bool has_passed_gate =
       gate.is_open(displayed_tick_) && frame->header.tick == due_tick && (is_replacing || !is_twin_at_risk(now));
   const bool may_bypass_gate = (is_replacing && !gate.get_divergent_tick()) || strategy == HandoverStrategy::ungated;
-  const bool is_granted = frame->header.is_granted || strategy == HandoverStrategy::ungated;
+  // A twin that its edge may still drop is better than a lost source.
+  const bool is_granted =
+      frame->header.is_granted || strategy == HandoverStrategy::ungated || attempts_.is_source_lost(now);
   if (!is_granted || !(has_passed_gate || may_bypass_gate)) {
     return nullptr;
   }

@@ -40,7 +40,8 @@ void ProbeScheduler::send_probes(TimePoint now, std::size_t site_count, const Se
       entry.first_probe_time = entry.last_probe_time = now;
       entry.retransmission_time = now + expected_round_trip_ + retransmission_interval;
       send(entry.candidate);
-    } else if (now >= std::max(entry.retransmission_time, queue_end_time_)) {
+    } else if (now >= std::max(entry.retransmission_time, queue_end_time_) &&
+               (now >= deferral_.second || entry.candidate.site.id != deferral_.first)) {
       const Duration wait_time = now - entry.retransmission_time + retransmission_interval;
       // While no site replies, the best ones may be dead, so the sites of a search's first scope get equal shares.
       const std::size_t rank_group = is_limit_suspended ? rank / server_sample_size : rank;

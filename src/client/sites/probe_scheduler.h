@@ -7,6 +7,9 @@
 
 namespace twinrender {
 
+/// The timeout of an attempt's step. It outlasts a leader failover, during which no attach commits, and lets a fourth
+/// site succeed within 2 s.
+inline constexpr Duration attempt_timeout = 450ms;
 /// How long a client without frames waits for a site's reply or for its next datagram, besides the round trip.
 /// It outlasts a 100 ms stall of a virtual machine.
 inline constexpr Duration reply_timeout = 130ms;
@@ -15,8 +18,10 @@ inline constexpr Duration reply_timeout = 130ms;
 inline constexpr Duration status_lifetime = 400ms;
 /// The least interval between the transmissions of an unanswered probe or attach request, after the first round trip.
 inline constexpr Duration retransmission_interval = 10ms;
-/// The silence after which a source is suspect, or a probed server counts as down while others reply. It outlasts two
-/// lost frames and their jitter.
+/// The silence after which a source is suspect: the second frame is missing.
+inline constexpr Duration missing_frame_timeout = get_tick_duration(2);
+/// The silence after which a probed server counts as down while others reply. It outlasts two lost frames and their
+/// jitter.
 inline constexpr Duration silence_timeout = 45ms;
 /// Frames may get through on a longer path, but if none does, the path is the likeliest cause.
 inline constexpr Duration long_round_trip = 250ms;
@@ -67,6 +72,8 @@ class ProbeScheduler {
     is_rate_limited_ = true;
     reply_deadline_ = now + expected_round_trip_ + long_round_trip;
   }
+  /// site_id gets no retransmission before end_time.
+  void defer_retransmissions(std::string site_id, TimePoint end_time) { deferral_ = {std::move(site_id), end_time}; }
   /// Makes every site's probe due.
   void expire_statuses();
 
@@ -109,6 +116,7 @@ class ProbeScheduler {
   Duration expected_round_trip_;
   Duration refresh_interval_;
   std::vector<Entry> entries_;
+  std::pair<std::string, TimePoint> deferral_;
   bool is_rate_limited_ = false;
   TimePoint reply_deadline_;  ///< By then, a slow link without loss delivers another reply.
   /// The bucket holds the tokens that it has gained since then.

@@ -164,20 +164,22 @@ std::uint32_t SiteSearch::get_spare_count(TimePoint now, const Candidate& candid
              : 0;
 }
 
-bool SiteSearch::is_reply_pending(TimePoint now, std::size_t rank) const {
+bool SiteSearch::is_reply_pending(TimePoint now, std::size_t rank, const SearchCriteria& criteria) const {
   // A join can afford to wait until the nearest site's lost probes have been retransmitted. A recovery cannot.
-  return scheduler_.is_reply_pending(now, rank, kind_ == AttemptKind::join ? reply_timeout : silence_timeout);
+  const Duration recovery_timeout = criteria.is_hedge ? retransmission_interval : silence_timeout;
+  return scheduler_.get_candidate(rank).site.id != criteria.excluded_site_id &&
+         scheduler_.is_reply_pending(now, rank, kind_ == AttemptKind::join ? reply_timeout : recovery_timeout);
 }
 
-bool SiteSearch::is_any_reply_pending(TimePoint now, std::size_t end_rank) const {
+bool SiteSearch::is_any_reply_pending(TimePoint now, std::size_t end_rank, const SearchCriteria& criteria) const {
   return std::ranges::any_of(std::views::iota(std::size_t{0}, end_rank),
-                             [&](std::size_t rank) { return is_reply_pending(now, rank); });
+                             [&](std::size_t rank) { return is_reply_pending(now, rank, criteria); });
 }
 
-bool SiteSearch::is_site_silent(TimePoint now, const SiteSample& sample) const {
+bool SiteSearch::is_site_silent(TimePoint now, const SiteSample& sample, const SearchCriteria& criteria) const {
   return std::ranges::none_of(
       std::views::iota(sample.first_rank, sample.first_rank + sample.sample_size), [&](std::size_t rank) {
-        return scheduler_.get_candidate(rank).has_fresh_status(now) || is_reply_pending(now, rank);
+        return scheduler_.get_candidate(rank).has_fresh_status(now) || is_reply_pending(now, rank, criteria);
       });
 }
 
@@ -265,7 +267,8 @@ const Candidate* SiteSearch::choose_site(TimePoint now, const SearchCriteria& cr
   const std::uint32_t demand_count = std::max(criteria.demand_count, demand_count_min_);
   std::uint64_t silent_server_count = 0;
   for (const SiteSample& sample : samples_) {
-    silent_server_count += kind_ == AttemptKind::recovery && is_site_silent(now, sample) ? sample.server_count : 0;
+    silent_server_count +=
+        kind_ == AttemptKind::recovery && is_site_silent(now, sample, criteria) ? sample.server_count : 0;
   }
   const std::uint64_t total_demand_count = demand_count * std::max<std::uint64_t>(silent_server_count, 1);
   absl::InlinedVector<SiteOffer, server_sample_size> offers;
@@ -280,7 +283,7 @@ const Candidate* SiteSearch::choose_site(TimePoint now, const SearchCriteria& cr
     const bool is_slow = offer.server != nullptr && get_lateness_penalty_m(offer.server->status->lateness_ms) > 0;
     has_pending_reply =
         has_pending_reply ||
-        is_any_reply_pending(now, is_slow ? get_scope().size() : sample->first_rank + sample->sample_size);
+        is_any_reply_pending(now, is_slow ? get_scope().size() : sample->first_rank + sample->sample_size, criteria);
     // The order of the first replies after a radio outage follows the retransmission timers, not the distances.
     if ((has_pending_reply && !is_overdue) ||
         (offer.server == nullptr && scheduler_.is_reply_pending_after_outage(now, sample->first_rank))) {
@@ -297,7 +300,7 @@ const Candidate* SiteSearch::choose_site(TimePoint now, const SearchCriteria& cr
     widen_scope(now);
     return nullptr;
   }
-  if (has_pending_reply && (!is_overdue || spare_count == 0)) {
+  if ((has_pending_reply && !is_overdue) || (spare_count == 0 && (has_pending_reply || criteria.is_hedge))) {
     return nullptr;
   }
   if (spare_count == 0) {

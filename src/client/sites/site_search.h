@@ -26,8 +26,11 @@ struct SearchCriteria {
   /// Makes a site with a lagging or penalized server the last choice. A sibling that is current only because it serves
   /// nobody would lag with the same view.
   bool is_lag_shared = false;
-  /// A server that answers probes, but delivers no frames.
+  /// The source's server, while it may still have the session's instance. No choice waits for its reply.
   std::string_view excluded_site_id;
+  /// The source may still return. The choice then waits for no retransmitted probe, and takes only a server that has
+  /// spare capacity and a ready renderer.
+  bool is_hedge = false;
 };
 
 /// Finds the server for a join or a recovery. Its scope is the nearest few sites, and grows while they lack capacity.
@@ -45,6 +48,11 @@ class SiteSearch {
   }
   /// See ProbeScheduler.
   void limit_retransmission_rate(TimePoint now) { scheduler_.limit_retransmission_rate(now); }
+  /// The source's server gets no retransmitted probes until the search is prolonged. A stalled one would answer them
+  /// all before it renders.
+  void set_source(const std::string& site_id) {
+    scheduler_.defer_retransmissions(site_id, start_time_ + status_lifetime);
+  }
   /// Excludes the site until its refusal may have ceased to hold.
   void record_refusal(TimePoint now, const std::string& site_id, const Refusal& refusal);
 
@@ -122,10 +130,10 @@ class SiteSearch {
                                               const SearchCriteria& criteria) const;
   /// True if the site's status is fresh, and neither criteria nor a refusal excludes it.
   [[nodiscard]] bool is_eligible(TimePoint now, const Candidate& candidate, const SearchCriteria& criteria) const;
-  [[nodiscard]] bool is_reply_pending(TimePoint now, std::size_t rank) const;
-  [[nodiscard]] bool is_any_reply_pending(TimePoint now, std::size_t end_rank) const;
+  [[nodiscard]] bool is_reply_pending(TimePoint now, std::size_t rank, const SearchCriteria& criteria = {}) const;
+  [[nodiscard]] bool is_any_reply_pending(TimePoint now, std::size_t end_rank, const SearchCriteria& criteria) const;
   /// True if all probed servers of the site have timed out.
-  [[nodiscard]] bool is_site_silent(TimePoint now, const SiteSample& sample) const;
+  [[nodiscard]] bool is_site_silent(TimePoint now, const SiteSample& sample, const SearchCriteria& criteria = {}) const;
   /// Requires a status.
   [[nodiscard]] bool has_stale_state(const Candidate& candidate) const;
   /// True if a fresh status shows a working feed, among the ranks below end_rank.

@@ -1,0 +1,170 @@
+#!/usr/bin/env python3
+"""Plays a generated rush hour under each condition that has a latency target, and prints one line per run.
+
+Exits with 1 unless every run meets its condition's limits, keeps its promises and passes its guards.
+"""
+
+import argparse
+import csv
+import json
+import random
+import re
+import shutil
+import subprocess
+import sys
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from failure_figures import Figures, measure_evacuations, measure_recoveries
+from radio_conditions import create_argument_parser, play_scenario
+
+FAULT_START_S = 10
+FAULT_INTERVAL_S = 4
+SERVERS_PER_SITE = 5
+COMMON_FIGURES = ["handover_count", "freeze_p99_ms", "missed_refreshes_percent", "ungated_switch_count",
+                  "loadgen_lag_p99_ms"]
+
+
+@dataclass(frozen=True)
+class Run:
+    """The input of a condition's functions."""
+
+    scenario_directory: Path
+    result_directory: Path
+    duration_s: int
+    seed: int
+
+
+@dataclass(frozen=True)
+class Condition:
+    upper_limits: dict[str, float]
+    link: dict[str, float] = field(default_factory=dict)
+    root_toml: str = ""
+    player_count: int | None = None
+    # May change the scenario's tables. Returns the TOML to append.
+    prepare_scenario: Callable[[Run], str] = lambda run: ""
+    # Returns further figures from the history.
+    measure_history: Callable[[Run], Figures] | None = None
+    reported_figures: tuple[str, ...] = ()
+    # The guards and promises that the condition itself contradicts. upper_limits replaces them.
+    replaced_checks: tuple[str, ...] = ()
+
+
+def format_table(name: str, **values: float | str) -> str:
+    return f"[[{name}]]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in values.items())
+
+
+def add_edge_failures(run: Run) -> str:
+    """Alternately kills and cuts off an edge that has an overlap in progress."""
+    times_s = range(FAULT_START_S, run.duration_s - FAULT_INTERVAL_S, FAULT_INTERVAL_S)
+    return "".join(format_table("faults", at_s=time_s, action=("kill", "isolate")[index % 2],
+                                target="edge:handover_source", duration_s=FAULT_INTERVAL_S / 2)
+                   for index, time_s in enumerate(times_s))
+
+
+def add_short_pauses(run: Run) -> str:
+    """Pauses each edge once, so that no client has learned the pause."""
+    with (run.scenario_directory / "sites.csv").open(newline="") as file:
+        site_ids = [site["site_id"] for site in csv.DictReader(file)]
+    interval_s = (run.duration_s - FAULT_START_S - FAULT_INTERVAL_S) / len(site_ids)
+    return "".join(format_table("faults", at_s=FAULT_START_S + index * interval_s, action="pause",
+                                target=f"edge:{site_id}", duration_s=0.08) for index, site_id in enumerate(site_ids))
+
+
+def add_stalling_servers(run: Run) -> str:
+    """Gives each site several servers, and pauses a tenth of all for half of the time, at most one per site."""
+    sites_path = run.scenario_directory / "sites.csv"
+    with sites_path.open(newline="") as file:
+        sites = list(csv.DictReader(file))
+    with sites_path.open("w", newline="") as file:
+        writer = csv.DictWriter(file, list(sites[0]))
+        writer.writeheader()
+        writer.writerows(site | {"site_id": f"{site['site_id']}-{number}"}
+                         for site in sites for number in range(1, SERVERS_PER_SITE + 1))
+    stalled_sites = random.Random(run.seed).sample(sites, max(2, round(len(sites) * SERVERS_PER_SITE / 10)))
+    stalls_ms = [100 + 200 * index // (len(stalled_sites) - 1) for index in range(len(stalled_sites))]
+    return "".join(format_table("node_stalls", target=f"edge:{site['site_id']}-1", stall_ms=stall_ms,
+                                period_s=2 * stall_ms / 1000, start_s=FAULT_START_S)
+                   for site, stall_ms in zip(stalled_sites, stalls_ms))
+
+
+UNGATED_GUARDS = ("ungated_switch_percent",)
+CONDITIONS = {
+    "edge-failures": Condition(
+        {"recovery_p99_ms": 117, "overlap_recovery_p99_ms": 67, "freeze_p99_ms": 0},
+        prepare_scenario=add_edge_failures, measure_history=lambda run: measure_recoveries(run.result_directory),
+        reported_figures=("recovery_count", "recovery_max_ms", "overlap_recovery_count", "overdue_percent"),
+        replaced_checks=(*UNGATED_GUARDS, "overdue_percent")),
+    "short-pauses": Condition(
+        {"ungated_switch_outside_overlaps_count": 0},
+        prepare_scenario=add_short_pauses, measure_history=lambda run: measure_recoveries(run.result_directory),
+        reported_figures=("recovery_p99_ms", "cancelled_recovery_count"), replaced_checks=UNGATED_GUARDS),
+    "stalling-servers": Condition(
+        {"missed_refreshes_percent": 0.15, "settled_missed_refreshes_percent": 0.05, "healthy_freeze_p99_ms": 0},
+        prepare_scenario=add_stalling_servers,
+        measure_history=lambda run: measure_evacuations(run.result_directory, run.scenario_directory),
+        reported_figures=("evacuation_freezes_ms", "evacuation_duration_s", "stalling_arrival_count"),
+        replaced_checks=(*UNGATED_GUARDS, "missed_refreshes_percent", "freeze")),
+}
+
+
+def generate_scenario(arguments: argparse.Namespace, condition: Condition, run: Run) -> Path:
+    subprocess.run([arguments.program, "scenario", "generate", "rush-hour", "--output", run.scenario_directory,
+                    f"--players={condition.player_count or arguments.players}", f"--seed={run.seed}",
+                    f"--duration={run.duration_s}"], check=True, stdout=subprocess.DEVNULL)
+    scenario_path = run.scenario_directory / "scenario.toml"
+    text = scenario_path.read_text()
+    for key, value in condition.link.items():
+        text = re.sub(rf"(?m)^{key} = .*\n", "", text).replace("[link]\n", f"[link]\n{key} = {value}\n")
+    scenario_path.write_text(f"{condition.root_toml}\n{text}\n{condition.prepare_scenario(run)}")
+    return scenario_path
+
+
+def list_misses(condition: Condition, report: dict[str, Any]) -> list[str]:
+    failed_checks = [name for name, violations in report["violations"].items() if violations["count"] > 0]
+    failed_checks += [name for name, guard in report["real_conditions_guards"].items() if not guard["has_passed"]]
+    return [name for name in failed_checks if name not in condition.replaced_checks] + [
+        name for name, limit in condition.upper_limits.items() if report[name] is None or report[name] > limit]
+
+
+def run_condition(arguments: argparse.Namespace, name: str, seed: int) -> tuple[str, bool]:
+    """Returns the run's line, and whether it has missed a limit."""
+    condition = CONDITIONS[name]
+    directory = arguments.output_directory / f"{name}-{seed}"
+    run = Run(directory / "scenario", directory / "result", arguments.duration, seed)
+    has_history = arguments.keep_history or condition.measure_history is not None
+    report = play_scenario(argparse.Namespace(**vars(arguments) | {"keep_history": has_history}),
+                           generate_scenario(arguments, condition, run), run.result_directory)
+    if condition.measure_history:
+        report |= condition.measure_history(run)
+        if not arguments.keep_history:
+            shutil.rmtree(run.result_directory / "history")
+    misses = list_misses(condition, report)
+    figure_names = dict.fromkeys([*condition.upper_limits, *condition.reported_figures, *COMMON_FIGURES])
+    figures = " ".join(f"{figure_name}={report.get(figure_name)}" for figure_name in figure_names)
+    label = f"{name} (simulated)" if arguments.simulate else name
+    return f"{label} seed={seed} {figures} missed_limits={','.join(misses) or 'none'}", bool(misses)
+
+
+def main() -> int:
+    parser = create_argument_parser(__doc__)
+    parser.add_argument("--players", type=int, default=2000)
+    parser.add_argument("--duration", type=int, default=60, help="seconds")
+    parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
+    parser.add_argument("--conditions", nargs="+", choices=CONDITIONS, default=list(CONDITIONS))
+    arguments = parser.parse_args()
+    has_miss = False
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        for future in [executor.submit(run_condition, arguments, name, seed)
+                       for name in arguments.conditions for seed in arguments.seeds]:
+            line, has_run_missed = future.result()
+            print(line, flush=True)
+            has_miss |= has_run_missed
+    return int(has_miss)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <optional>
+
+#include "client/attempts/source_health.h"
+#include "client/sites/attempt_limiter.h"
+#include "client/sites/probe_scheduler.h"
+#include "protocol/burst_allowance.h"
+
+namespace twinrender {
+
+/// Decides when a silent source's replacement is requested, and when it is displayed. A silence counts only once a
+/// witness, which is a probed server or a twin, shows that the radio works. A request before the switch time is a
+/// hedge, which the source's return cancels. Both times are earliest if the first round of probes shows a crash.
+/// See journal/hedged-recovery.md.
+class SilenceDetector {
+ public:
+  /// round_trip includes queues.
+  void record_probe_reply(TimePoint now, Duration round_trip, bool is_from_source = false);
+  void record_twin_datagram(TimePoint now, Duration round_trip);
+
+  /// Returns healthy, suspect, or silent once a replacement is due. A hedge spends a token of hedge_allowance.
+  SourceHealth assess_health(TimePoint now, const SourceSample& source, BurstAllowance& hedge_allowance);
+  /// Returns the time at which assess_health() changes its result unless a datagram arrives.
+  [[nodiscard]] TimePoint get_deadline() const { return deadline_; }
+  /// Returns the time until which a silent source may still return.
+  [[nodiscard]] TimePoint get_switch_time() const { return switch_time_; }
+  [[nodiscard]] bool has_witness() const { return witness_.has_value(); }
+
+ private:
+  /// The first datagram of another server during the current silence.
+  struct Witness {
+    TimePoint time;
+    Duration round_trip{};
+    /// Another server, and the source's, has answered the first round of probes. A blackout or a queue of the radio
+    /// would have affected that round too.
+    bool is_radio_clear = false;
+    bool is_server_alive = false;
+    bool has_hedge_token = false;
+  };
+
+  /// Returns the time by which a working source would have followed witness.
+  [[nodiscard]] static TimePoint get_failure_time(const SourceSample& source, const Witness& witness);
+
+  TimePoint suspicion_time_ = never;
+  std::optional<Witness> witness_;
+  TimePoint deadline_ = never;
+  TimePoint switch_time_ = distant_past;
+};
+
+}  // namespace twinrender

@@ -1,0 +1,85 @@
+// How soon a silent source is replaced, and what pauses that only look like a failure cost.
+#include "sites_support.h"
+
+namespace twinrender {
+namespace {
+
+constexpr int player_count = 40;
+
+/// The players stand at the single server of s1, and s2 has two.
+Scenario create_residents(double duration_s) {
+  Scenario scenario = create_server_street({1, 2}, 100, duration_s);
+  add_players(scenario, player_count, 0, 0);
+  return scenario;
+}
+
+std::uint64_t count_neighbor_admissions(SimulatedCluster& cluster) {
+  return cluster.get_site("s2-1").get_statistics().admitted_count +
+         cluster.get_site("s2-2").get_statistics().admitted_count;
+}
+
+TEST(HedgedRecovery, replaces_a_killed_or_isolated_source_within_117_ms_beside_a_dead_neighbor) {
+  for (const FaultAction action : {FaultAction::kill, FaultAction::isolate}) {
+    Scenario scenario = create_residents(4);
+    add_server_faults(scenario, {.at_s = 2, .action = action}, 0, 2);
+    SimulatedCluster cluster = start_cluster(scenario);
+    const Evaluation evaluation = finish_run(cluster);
+    EXPECT_EQ(evaluation.get_figure("ungated_switch_count"), player_count);
+    EXPECT_LE(record_figure(evaluation, "recovery_max_ms"), 117);
+  }
+}
+
+TEST(HedgedRecovery, a_running_twin_replaces_a_source_within_67_ms) {
+  for (Duration overlap_time = 30ms; overlap_time < 250ms; overlap_time += 23ms) {
+    SimulatedCluster cluster = start_cluster(create_handover_scenario());
+    ASSERT_TRUE(cluster.run_until_phase("p1", HandoverPhase::warming));
+    cluster.advance_time(overlap_time);
+    cluster.get_site("s1").crash();
+    EXPECT_LE(finish_run(cluster).get_figure("recovery_max_ms").value(), 67) << "overlap_ms=" << overlap_time / 1ms;
+  }
+}
+
+TEST(HedgedRecovery, a_pause_of_up_to_100_ms_causes_no_switch_and_leaves_no_instance) {
+  for (const Duration pause : {40ms, 60ms, 80ms, 100ms}) {
+    SimulatedCluster cluster = start_cluster(create_residents(4));
+    cluster.advance_time(2s);
+    cluster.get_site("s1-1").stall(pause);
+    cluster.advance_time(pause + 100ms);
+    EXPECT_GT(count_neighbor_admissions(cluster), 0);
+    for (const char* server_id : {"s2-1", "s2-2"}) {
+      EXPECT_EQ(cluster.get_site(server_id).get_statistics().instance_count, 0);
+    }
+    cluster.run_to_end();
+    EXPECT_EQ(cluster.evaluate_run().get_figure("ungated_switch_count"), 0) << "pause_ms=" << pause / 1ms;
+  }
+}
+
+TEST(HedgedRecovery, a_pause_of_the_device_or_its_radio_starts_no_hedge) {
+  SimulatedCluster cluster = start_cluster(create_residents(12));
+  for (const Duration pause : {60ms, 100ms, 150ms, 200ms}) {
+    for (const auto interrupt : {&SimulatedDevice::suspend, &SimulatedDevice::cut_radio}) {
+      cluster.advance_time(1s);
+      for (const auto& player : cluster.get_players()) {
+        std::invoke(interrupt, *player, pause);
+      }
+    }
+  }
+  cluster.run_to_end();
+  EXPECT_EQ(count_neighbor_admissions(cluster), 0);
+}
+
+TEST(HedgedRecovery, pauses_of_200_ms_on_every_server_move_each_player_at_most_as_often_as_it_has_tokens) {
+  SimulatedCluster cluster = start_cluster(create_residents(10));
+  cluster.advance_time(1s);
+  for (int round = 0; round < 4; ++round) {
+    for (const auto& server : cluster.get_sites()) {
+      cluster.advance_time(700ms);
+      server->stall(200ms);
+    }
+  }
+  cluster.run_to_end();
+  EXPECT_LE(record_figure(cluster.evaluate_run(), "ungated_switch_count"), 3 * player_count);
+}
+
+}  // namespace
+}  // namespace twinrender
