@@ -37,6 +37,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 ## Transport and codecs
 
 - [A wire format that can grow](wire-format.md)
+- [Content versions](content-versions.md)
 - [UDP transport](udp-transport.md)
 - [Datagram encryption](datagram-encryption.md)
 - [Datagrams without a session id](unlinkable-datagrams.md)

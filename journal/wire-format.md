@@ -79,4 +79,4 @@ With the leader's re-encoding removed, the test of a whole upgrade fails.
 CPU time stolen. It upgraded, downgraded and upgraded every node, in 11 to 13 s each, and activated the format. All 1,311 handovers
 were gated, none was cancelled, no client needed a recovery, and the four replicas had one hash. **The p99 freeze was 50 ms, not 0**,
 and 88% of the frames were predicted. The load generator itself lagged by up to 237 ms, and there was no control run without
-restarts, so the freeze of an upgrade remains to be measured, as do 2,000 players.
+restarts. On 32 quiet cores, [three runs with 2,000 players](../docs/benchmarks.md#updates-during-play) then had a p99 freeze of 0.
