@@ -320,6 +320,14 @@ TEST_F(ConnectionTest, a_logic_nodes_event_loop_computes_no_handshake) {
   run_until_open();
 }
 
+TEST_F(ConnectionTest, a_handshake_thread_has_a_lower_priority_than_the_event_loop) {
+  server_node->handshake_pool.emplace(1);
+  connect_edge();
+  std::promise<int> niceness;
+  asio::post(*server_node->handshake_pool, [&] { niceness.set_value(nice(0)); });
+  EXPECT_EQ(niceness.get_future().get(), std::min(nice(0) + 10, 19));
+}
+
 TEST_F(ConnectionTest, an_oversized_message_closes_the_connection_and_the_dialer_reconnects) {
   connect_edge();
   client.connection->send_message(Bytes(edge_message_size_max + 1));

@@ -1,11 +1,12 @@
 #include "runtime/tls/connection.h"
 
 #include <fmt/format.h>
+#include <sched.h>
+#include <unistd.h>
 
 #include <asio/post.hpp>
 #include <asio/write.hpp>
 #include <sstream>
-#include <thread>
 
 #include "runtime/system_random.h"
 #include "runtime/timer_grid.h"
@@ -24,8 +25,22 @@ constexpr std::size_t transfer_size_max = 256U << 10U;
 constexpr std::size_t peer_queue_size_max = 2 * logic_message_size_max;
 /// Timers expire on this grid, so that hundreds of connections share their wake-ups.
 constexpr Duration liveness_granularity = 50ms;
-constexpr unsigned handshake_thread_count_max = 4;
+constexpr int handshake_thread_count_max = 4;
+/// On a shared core, a handshake thread then gets a tenth of the event loop's share.
+constexpr int handshake_niceness = 10;
 constexpr int liveness_checks_per_timeout = 8;
+
+/// Counts the cores of this process, which may be far fewer than the machine's.
+std::size_t count_handshake_threads() {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof cores, &cores);
+  return std::clamp(CPU_COUNT(&cores) / 2, 1, handshake_thread_count_max);
+}
+
+/// Linux keeps a niceness for each thread.
+void lower_thread_priority() {
+  [[maybe_unused]] thread_local const int niceness = nice(handshake_niceness);
+}
 
 std::string describe_node(std::uint64_t node_id) {
   return node_id == 0 ? "an edge" : fmt::format("logic node {}", node_id);
@@ -41,7 +56,7 @@ LocalNode::LocalNode(const TlsFiles& files, std::uint64_t id, std::string name)
       create_connection(
           [this](auto... arguments) { return std::make_shared<Connection>(*this, std::move(arguments)...); }) {
   if (node_id != 0) {
-    handshake_pool.emplace(std::clamp(std::thread::hardware_concurrency() / 2, 1U, handshake_thread_count_max));
+    handshake_pool.emplace(count_handshake_threads());
   }
 }
 
@@ -152,6 +167,7 @@ void Connection::handle_read(std::error_code read_error, std::size_t size) {
 void Connection::start_handshake_step(std::size_t size) {
   is_handshake_step_pending_ = true;
   asio::post(*node_.handshake_pool, [this, self = shared_from_this(), executor = get_executor(), size]() mutable {
+    lower_thread_priority();
     // After a burst, the queue may hold many connections that have timed out.
     std::optional<std::string> failure = is_handshake_cancelled_ ? std::nullopt : decrypt_read_buffer(size);
     asio::post(executor, [this, self = std::move(self), size, failure = std::move(failure)] {
