@@ -5,7 +5,6 @@ namespace {
 
 using EntityBytes = std::array<std::uint8_t, sizeof(Entity)>;
 constexpr std::size_t word_size = 8;
-constexpr std::size_t word_count = sizeof(Entity) / word_size;
 /// More insertions than removals beyond this reallocate the new cell.
 constexpr std::size_t expected_insertion_count = 4;
 
@@ -28,20 +27,20 @@ Entity read_patch(WireReader& reader, const Entity& base) {
 
 }  // namespace
 
-void append_patch(const Entity& entity, ByteMask changed_bytes, Bytes& edits) {
+std::uint8_t* write_patch(const Entity& entity, ByteMask changed_bytes, std::uint8_t* output) {
   const auto bytes = std::bit_cast<EntityBytes>(entity);
-  std::array<std::uint8_t, 1 + word_count + sizeof(Entity)> patch{};
+  output[0] = 0;
   std::size_t size = 1;
   for (std::size_t word_index = 0; changed_bytes != 0; ++word_index, changed_bytes >>= word_size) {
     if (unsigned bits = changed_bytes & 0xFFU; bits != 0) {
-      patch[0] |= 1U << word_index;
-      patch[size++] = bits;
+      output[0] |= 1U << word_index;
+      output[size++] = bits;
       for (; bits != 0; bits &= bits - 1) {
-        patch[size++] = bytes[word_index * word_size + std::countr_zero(bits)];
+        output[size++] = bytes[word_index * word_size + std::countr_zero(bits)];
       }
     }
   }
-  WireWriter{edits}.write_raw(patch.data(), size);
+  return output + size;
 }
 
 std::optional<Cell> apply_cell_edits(const Grid& grid, CellKey key, ByteView edits, const Cell& cell,

@@ -36,11 +36,29 @@ inline constexpr unsigned edit_kind_bit_count = 2;
   return mask;
 }
 
+inline constexpr std::size_t patch_size_max = 1 + 8 + sizeof(Entity);
+inline constexpr std::size_t edit_size_max = 10 + patch_size_max;
+
+/// Both return the end of what they have written to output.
+inline std::uint8_t* write_edit_header(std::size_t skip_count, EditKind kind, std::uint8_t* output) {
+  std::uint64_t value = skip_count << edit_kind_bit_count | static_cast<std::uint64_t>(kind);
+  for (; value >= 0x80; value >>= 7U) {
+    *output++ = static_cast<std::uint8_t>(value | 0x80U);
+  }
+  *output = static_cast<std::uint8_t>(value);
+  return output + 1;
+}
+std::uint8_t* write_patch(const Entity& entity, ByteMask changed_bytes, std::uint8_t* output);
+
 inline void append_edit_header(std::size_t skip_count, EditKind kind, Bytes& edits) {
-  WireWriter{edits}(Varint{skip_count << edit_kind_bit_count | static_cast<std::uint64_t>(kind)});
+  std::array<std::uint8_t, edit_size_max> header{};
+  edits.insert(edits.end(), header.data(), write_edit_header(skip_count, kind, header.data()));
 }
 
-void append_patch(const Entity& entity, ByteMask changed_bytes, Bytes& edits);
+inline void append_patch(const Entity& entity, ByteMask changed_bytes, Bytes& edits) {
+  std::array<std::uint8_t, patch_size_max> patch{};
+  edits.insert(edits.end(), patch.data(), write_patch(entity, changed_bytes, patch.data()));
+}
 
 inline void append_insertion(std::size_t skip_count, const Entity& entity, Bytes& edits) {
   append_edit_header(skip_count, EditKind::insertion, edits);

@@ -65,8 +65,8 @@ TEST(DenseCell, a_logic_node_inserts_entities_in_linear_time) {
       changes.push_back({key, game_entity_bit | (index + (is_at_front ? 0 : 2 * entity_count))});
       store.put_entity({.id = changes.back().id});
     }
-    Bytes patches;
-    viewed_cell.add_changes(changes, patches);
+    RowChanges row_changes;
+    viewed_cell.add_changes(changes, row_changes);
     EXPECT_EQ(viewed_cell.get_entity_count(), entity_count + insertion_count);
     EXPECT_EQ(store.find_nearest({1, 0}, 0, 1).at(0)->id, game_entity_bit | insertion_count);
     EXPECT_EQ(store.get_cell_entity_ids(key).size(), entity_count + insertion_count);

@@ -1,9 +1,8 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/node_hash_map.h>
 #include <absl/functional/function_ref.h>
-
-#include <map>
 
 #include "logic/feed/crowd_interest.h"
 #include "logic/state/logic_state.h"
@@ -26,6 +25,7 @@ class UpdateBuilder {
   /// Adds the last entry's changes to the next update of every subscribed edge. It calls take_early_updates when
   /// the updates of the edges that see no crowd are complete. That function may remove edges.
   void add_tick(const TickEvents& events, absl::FunctionRef<void()> take_early_updates = [] {});
+  /// It is true from add_tick() until take_update().
   [[nodiscard]] bool has_complete_update(BootId boot_id) const { return edges_.at(boot_id).has_complete_update; }
   /// Returns the edge's encoded FeedResponse. Call it once after add_edge() and after each add_tick().
   [[nodiscard]] Bytes take_update(BootId boot_id, SubscriptionId subscription_id, const TickClockReading& clock);
@@ -38,20 +38,20 @@ class UpdateBuilder {
     /// The disc whose tiles were last marked.
     WorldPosition marked_position;
     SquaredDistance marked_distance = 0;
+    /// They are in the neighborhood of cell_key, so their cells exist.
+    EnclosedTiles enclosed_tiles;
   };
 
-  struct Edge {
+  struct Edge : CellViewer {
     std::uint32_t visible_entity_count_max = 0;
     absl::flat_hash_map<SessionId, Avatar> avatars;
     absl::flat_hash_map<CellKey, std::uint32_t> avatar_counts;
     /// The neighborhoods that avatars have left in this tick. They are released last, so that a cell that stays
     /// visible is not dropped and sent again.
     std::vector<CellKey> vacated_cells;
-    Bytes cell_changes;
     Bytes inputs;
     FeedUpdate update;
     std::uint64_t update_count = 0;
-    bool has_complete_update = false;  ///< From add_tick() until take_update().
   };
 
   [[nodiscard]] Edge* find_edge(BootId boot_id);
@@ -62,6 +62,8 @@ class UpdateBuilder {
   void acquire_neighborhood(Edge& edge, CellKey center);
   void release_neighborhood(Edge& edge, CellKey center);
   void write_whole_cells();
+  /// Fills the crowded_views of only_viewer, or of all edges if it is null.
+  void collect_crowded_views(const CellViewer* only_viewer);
   void mark_visible_tiles(Edge& edge);
   void write_crowded_cells();
 
@@ -73,9 +75,9 @@ class UpdateBuilder {
   absl::flat_hash_map<CellKey, ViewedCell> cells_;
   /// The cells whose entities or views have changed since write_whole_cells(), with repeats.
   std::vector<CellKey> changed_cells_;
-  std::map<CellKey, TileCounts> crowded_cells_;
+  absl::btree_set<CellKey> crowded_cells_;
   std::vector<EntityChange> visible_changes_;
-  Bytes patches_;
+  RowChanges row_changes_;
 };
 
 }  // namespace twinrender

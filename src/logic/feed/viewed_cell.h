@@ -2,20 +2,34 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "logic/feed/tile_selection.h"
 #include "logic/state/entity_store.h"
 
 namespace twinrender {
 
-/// One bit for each of a cell's tiles: tiles_per_side times its row, plus its column.
-using TileMask = std::uint64_t;
-inline constexpr TileMask all_tiles = ~TileMask{0};
-inline constexpr std::size_t tiles_per_side = 8;
 using TileCounts = std::array<std::uint32_t, tiles_per_side * tiles_per_side>;
+
+struct CellView;
+
+/// An edge's view of a cell with so many entities that the edge gets only some of its tiles.
+struct CrowdedView {
+  CellKey cell_key = 0;
+  const TileCounts* tile_counts = nullptr;
+  CellView* view = nullptr;
+};
+
+/// An edge, as its cells see it.
+struct CellViewer {
+  /// The CellChange records of its next update.
+  Bytes cell_changes;
+  /// Empty except while its tiles are marked.
+  std::vector<CrowdedView> crowded_views;
+  bool has_complete_update = false;
+};
 
 /// An edge's interest in a cell. The edge holds exactly the entities in sent_tiles.
 struct CellView {
-  /// The CellChange records of the edge's next update.
-  Bytes* cell_changes = nullptr;
+  CellViewer* viewer = nullptr;
   /// The number of cells with an avatar of the edge whose neighborhood contains the cell.
   std::uint32_t reference_count = 0;
   TileMask sent_tiles = 0;
@@ -24,47 +38,68 @@ struct CellView {
   TileMask retained_tiles = 0;
 };
 
-/// A cell that at least one edge can see. It encodes the cell's changes for each of its views.
+/// One tick's changes of all viewed cells.
+struct RowChanges {
+  struct Change {
+    EntityId id = 0;
+    std::uint32_t row_index = 0;
+    /// The range of patches that updates the entity. It is empty if the entity has entered or left the cell.
+    std::uint32_t patch_offset = 0;
+    std::uint8_t patch_size = 0;
+    TileIndex previous_tile = no_tile;
+    TileIndex tile = no_tile;
+  };
+
+  std::vector<Change> changes;
+  Bytes patches;
+};
+
+/// A cell that at least one edge can see. It encodes the cell's changes for each of its views. An entity that has not
+/// changed costs a view one byte of a vector instruction.
 class ViewedCell {
  public:
   ViewedCell(const EntityStore& entities, CellKey key);
 
-  /// An edge's cell_changes identify its view. A pointer is valid until the next acquisition or release.
-  [[nodiscard]] CellView* find_view(const Bytes& cell_changes);
+  /// A pointer is valid until the next acquisition or release.
+  [[nodiscard]] CellView* find_view(const CellViewer& viewer);
   /// Both count references, and return true if they create or remove the view.
-  bool acquire_view(Bytes& cell_changes);
-  bool release_view(const Bytes& cell_changes);
+  bool acquire_view(CellViewer& viewer);
+  bool release_view(const CellViewer& viewer);
   void prefetch_rows() const;
   /// Records one tick's changes of this cell, which are in ascending id order and may repeat an id. It appends
-  /// to patches, which write_changes() reads.
-  void add_changes(std::span<const EntityChange> changes, Bytes& patches);
+  /// to row_changes, which write_changes() reads.
+  void add_changes(std::span<const EntityChange> changes, RowChanges& row_changes);
   /// Appends to each view what it lacks of its marked and retained tiles. Call it after each add_changes().
-  void write_changes(ByteView patches);
+  void write_changes(const RowChanges& row_changes);
 
   [[nodiscard]] std::span<CellView> get_views() { return views_; }
-  [[nodiscard]] std::size_t get_entity_count() const { return rows_.size() - departure_count_; }
-  [[nodiscard]] TileCounts count_tile_entities() const;
+  [[nodiscard]] std::size_t get_entity_count() const { return ids_.size() - departure_count_; }
+  /// The result stays current, and keeps its address, for as long as the cell exists.
+  [[nodiscard]] const TileCounts& track_tile_counts();
 
  private:
-  /// An entity that is in the cell or has just left it. A tile is 0 while the entity is not in the cell.
-  struct Row {
-    EntityId id = 0;
-    TileMask previous_tile = 0;
-    TileMask tile = 0;
-    /// The range of the patches with the entity's change. It is empty if there is none.
-    std::uint32_t patch_offset = 0;
-    std::uint32_t patch_size = 0;
-  };
+  using Changes = std::span<const RowChanges::Change>;
 
-  [[nodiscard]] TileMask find_tile(const Entity* entity) const;
-  void encode_change(TileMask previous_tiles, TileMask tiles, ByteView patches, Bytes& records) const;
+  [[nodiscard]] TileIndex find_tile(const Entity* entity) const;
+  void resize_rows(std::size_t row_count);
+  /// Moves the rows from begin_index to end_index, so that they start at target_index.
+  void move_rows(std::size_t begin_index, std::size_t end_index, std::size_t target_index);
+  void insert_rows(Changes changes, std::size_t arrival_count);
+  void remove_departed_rows(Changes changes);
+  /// The result is valid until the next call on this thread.
+  [[nodiscard]] CellRows prepare_rows(Changes changes) const;
+  void encode_change(std::span<const EditedRow> edited_rows, Changes changes, ByteView patches, Bytes& records) const;
 
   const EntityStore& entities_;
   CellKey key_;
-  /// In ascending id order.
-  std::vector<Row> rows_;
-  bool has_changes_ = false;
+  /// One row for each entity that is in the cell or has just left it, in ascending id order.
+  std::vector<EntityId> ids_;
+  std::vector<TileIndex> tiles_;  ///< See CellRows.
+  /// The range of RowChanges::changes that the views have not got yet.
+  std::uint32_t first_change_index_ = 0;
+  std::uint32_t change_count_ = 0;
   std::uint32_t departure_count_ = 0;
+  std::unique_ptr<TileCounts> tile_counts_;
   absl::InlinedVector<CellView, 1> views_;
 };
 
