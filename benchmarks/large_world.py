@@ -66,7 +66,7 @@ class LargeWorld:
         self.peak_disk_size = 0
         self.benchmark = self.start_process(
             "benchmark", "logic", "--load", options.load, "--entities", options.entities, "--voters", options.voters,
-            "--edges", options.edges, "--duration", 10 * TIMEOUT_S, "--data-directory", directory)
+            "--edges", options.edges, "--duration", 5 * TIMEOUT_S, "--data-directory", directory)
         self.config_path: Path = self.wait_until(lambda: next(directory.glob("*/cluster.toml"), None))
         self.wait_until(lambda: len(list(self.config_path.parent.glob("logic-*.log"))) == options.voters)
         config = tomllib.loads(self.config_path.read_text())
@@ -75,8 +75,8 @@ class LargeWorld:
         self.secret = (self.config_path.parent / config["keys_directory"] / "admin_secret").read_text().strip()
         self.wait_until(lambda: all(self.get_status(node_id).get("is_ready") for node_id in self.voter_ids))
 
-    def start_process(self, *arguments: object) -> subprocess.Popen[bytes]:
-        process = subprocess.Popen([self.options.program, *map(str, arguments)], stderr=subprocess.DEVNULL)
+    def start_process(self, *arguments: object, stderr: int | None = None) -> subprocess.Popen[bytes]:
+        process = subprocess.Popen([self.options.program, *map(str, arguments)], stderr=stderr)
         self.cleanup.enter_context(process)
         self.cleanup.callback(process.send_signal, signal.SIGINT)
         return process
@@ -182,7 +182,7 @@ class LargeWorld:
                                                  for key, value in self.nodes[node_id].items()))
         arguments = Path(f"/proc/{self.list_node_process_ids()[0]}/cmdline").read_text().split("\0")[1:-1]
         self.start_process(*(re.sub(r"^--id=\d+$", f"--id={node_id}", argument)
-                             for argument in arguments if argument != "--bootstrap"))
+                             for argument in arguments if argument != "--bootstrap"), stderr=subprocess.DEVNULL)
         self.run_command("member", "add", node_id, "--timeout", TIMEOUT_S)
 
         def has_caught_up() -> bool:

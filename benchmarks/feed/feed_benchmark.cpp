@@ -1,4 +1,5 @@
-// The cost of one tick on a logic node and on an edge, with the bundled game. Arguments: players, sites, crowd players.
+// The cost of one tick on a logic node and on an edge, with the bundled game. Arguments: players, sites, crowd players
+// and added entities.
 #include <benchmark/benchmark.h>
 
 #include <ctime>
@@ -8,6 +9,7 @@
 #include "edge/replica/world_version.h"
 #include "logic/feed/update_builder.h"
 #include "logic/sequencer.h"
+#include "runner/logic_benchmark/benchmark_game.h"
 #include "runner/logic_benchmark/synthetic_city.h"
 #include "runner/scenario_cluster.h"
 
@@ -46,8 +48,12 @@ struct WarmCity {
       : size{.player_count = static_cast<std::size_t>(arguments.range(0)),
              .site_count = static_cast<std::size_t>(arguments.range(1)),
              .crowd_player_count = static_cast<std::size_t>(arguments.range(2)),
-             .players_per_server = players_per_server} {
-    while (logic.get_tick() < SyntheticCity::join_tick_count + warmup_tick_count) {
+             .players_per_server = players_per_server},
+        loaded_game(*game, {.entity_count = static_cast<std::uint64_t>(arguments.range(3)),
+                            .extent_cm = generator.get_extent_cm()}) {
+    while (logic.get_tick() < SyntheticCity::join_tick_count + warmup_tick_count ||
+           logic.get_entities().get_entity_count() <
+               static_cast<std::size_t>(arguments.range(0) + arguments.range(3))) {
       apply_commands(generate_commands());
     }
   }
@@ -71,7 +77,8 @@ struct WarmCity {
   std::unique_ptr<Game> game = create_creatures_game();
   CitySize size;
   SyntheticCity generator{*game, size};
-  LogicState logic{game->get_profile(), game->get_logic()};
+  BenchmarkGame loaded_game;
+  LogicState logic{game->get_profile(), loaded_game.get_logic()};
   UpdateBuilder builder{logic};
 };
 
@@ -170,7 +177,9 @@ void run_edge_tick(benchmark::State& state) {
 }
 
 void add_cities(benchmark::internal::Benchmark* benchmark) {
-  benchmark->Args({40'000, 300, 0})->Args({40'000, 300, 5000})->Args({100'000, 750, 0})->Args({100'000, 750, 15'000});
+  benchmark->Args({40'000, 300, 0, 0})->Args({40'000, 300, 5000, 0});
+  benchmark->Args({100'000, 750, 0, 0})->Args({100'000, 750, 15'000, 0});
+  benchmark->Args({250'000, 2000, 25'000, 0})->Args({250'000, 2000, 25'000, 10'000'000});
   benchmark->Unit(benchmark::kMillisecond);
 }
 

@@ -69,7 +69,7 @@ TEST(DenseCell, a_logic_node_inserts_entities_in_linear_time) {
     viewed_cell.add_changes(changes, row_changes);
     EXPECT_EQ(viewed_cell.get_entity_count(), entity_count + insertion_count);
     EXPECT_EQ(store.find_nearest({1, 0}, 0, 1).at(0)->id, game_entity_bit | insertion_count);
-    EXPECT_EQ(store.get_cell_entity_ids(key).size(), entity_count + insertion_count);
+    EXPECT_EQ(store.list_cell_entity_ids(key).size(), entity_count + insertion_count);
   }));
 }
 
@@ -87,10 +87,10 @@ TEST(DenseCell, the_index_equals_a_set_while_a_cell_grows_and_empties) {
       index.add_entity(1, id);
     }
     if (random() % 3000 == 0) {
-      ASSERT_TRUE(std::ranges::equal(index.get_entity_ids(1), expected_ids)) << "step=" << step;
+      ASSERT_TRUE(std::ranges::equal(index.list_entity_ids(1), expected_ids)) << "step=" << step;
     }
   }
-  EXPECT_TRUE(std::ranges::equal(index.get_entity_ids(1), expected_ids));
+  EXPECT_TRUE(std::ranges::equal(index.list_entity_ids(1), expected_ids));
 }
 
 }  // namespace

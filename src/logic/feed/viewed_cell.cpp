@@ -22,15 +22,15 @@ std::uint8_t* copy_patch(ByteView patches, std::size_t size, std::uint8_t* outpu
 
 }  // namespace
 
-ViewedCell::ViewedCell(const EntityStore& entities, CellKey key) : entities_(entities), key_(key) {
+ViewedCell::ViewedCell(const EntityStore& entities, CellKey key)
+    : entities_(entities), key_(key), ids_(entities.list_cell_entity_ids(key)) {
   constexpr std::size_t batch_size = 32;
-  const std::span<const EntityId> ids = entities.get_cell_entity_ids(key);
-  resize_rows(ids.size());
+  resize_rows(ids_.size());
+  const std::span<const EntityId> ids = ids_;
   for (std::size_t index = 0; index < ids.size(); ++index) {
     if (index % batch_size == 0) {
       entities.prefetch_entities(ids.subspan(index, std::min(batch_size, ids.size() - index)));
     }
-    ids_[index] = ids[index];
     tiles_[index] = find_tile(entities.find_entity(ids[index]));
   }
 }

@@ -1,34 +1,52 @@
 #include "logic/state/cell_index.h"
 
-#include "protocol/prefetch.h"
-#include "world/sorted_ids.h"
-
 namespace twinrender {
 namespace {
 
 constexpr std::size_t change_batch_size = 16;
-constexpr std::size_t prefetched_id_count_max = 32;
-/// A change of a larger cell waits for a merge, since many insertions or removals would take quadratic time.
-constexpr std::size_t direct_change_id_count_max = 1024;
+
+/// Sorts ids, whose first sorted_count ascend, and removes the pairs of equal ones.
+void cancel_pairs(std::vector<EntityId>& ids, std::size_t sorted_count) {
+  const auto middle = ids.begin() + static_cast<std::ptrdiff_t>(sorted_count);
+  if (!std::is_sorted(middle, ids.end())) {
+    std::sort(middle, ids.end());
+  }
+  std::ranges::inplace_merge(ids, middle);
+  std::size_t count = 0;
+  for (const EntityId id : ids) {
+    if (count > 0 && ids[count - 1] == id) {
+      --count;
+    } else {
+      ids[count++] = id;
+    }
+  }
+  ids.resize(count);
+}
+
+/// Returns about 1.5 to 2.5 times entity_count. The factor differs between cells, so that those of an even world do not
+/// all compact at the same tick.
+std::size_t compute_toggle_count_max(CellKey key, std::size_t entity_count) {
+  constexpr std::size_t factor_scale = 64;
+  constexpr std::size_t toggle_count_min = 8;
+  return toggle_count_min + entity_count * (3 * factor_scale / 2 + extend_hash(0, key) % factor_scale) / factor_scale;
+}
 
 }  // namespace
 
-std::span<const EntityId> CellIndex::get_entity_ids(CellKey key) {
-  if (!changes_.empty()) {
-    apply_changes();
-  }
-  if (!toggled_ids_.empty()) {
-    merge_toggled_ids(key);
-  }
-  const CellRecord* cell = cells_.find(key);
-  return cell != nullptr ? std::span(cell->entity_ids) : std::span<const EntityId>{};
+bool CellIndex::may_have_entities(CellKey key) const {
+  return cells_.find(key) != nullptr || std::ranges::count(changes_, key, &Change::key) > 0;
 }
 
-void CellIndex::flush_changes() {
-  apply_changes();
-  while (!toggled_ids_.empty()) {
-    merge_toggled_ids(toggled_ids_.begin()->first);
+std::vector<EntityId> CellIndex::list_entity_ids(CellKey key) const {
+  const CellRecord* cell = cells_.find(key);
+  std::vector<EntityId> ids = cell != nullptr ? cell->toggled_ids : std::vector<EntityId>{};
+  for (const Change& change : changes_) {
+    if (change.key == key) {
+      ids.push_back(change.id);
+    }
   }
+  cancel_pairs(ids, cell != nullptr ? cell->sorted_count : 0);
+  return ids;
 }
 
 void CellIndex::queue_change(const Change& change) {
@@ -41,54 +59,21 @@ void CellIndex::queue_change(const Change& change) {
 
 void CellIndex::apply_changes() {
   cells_.prefetch_records(std::views::transform(changes_, &Change::key));
-  for (const Change& change : changes_) {
-    if (const CellRecord* cell = cells_.find(change.key)) {
-      prefetch_span(std::span(cell->entity_ids).first(std::min(cell->entity_ids.size(), prefetched_id_count_max)));
-    }
-  }
   for (const auto& [key, id, is_addition] : changes_) {
-    CellRecord* cell = cells_.find(key);
-    std::vector<EntityId>& ids = (cell != nullptr ? *cell : cells_.insert({key})).entity_ids;
-    if (ids.size() > direct_change_id_count_max) {
-      std::vector<EntityId>& toggled_ids = toggled_ids_[key];
-      toggled_ids.push_back(id);
-      if (toggled_ids.size() >= ids.size()) {
-        merge_toggled_ids(key);
-      }
+    CellRecord* existing_cell = cells_.find(key);
+    CellRecord& cell = existing_cell != nullptr ? *existing_cell : cells_.insert({key});
+    cell.entity_count += is_addition ? 1 : -1;
+    if (cell.entity_count == 0) {
+      cells_.erase(key);
       continue;
     }
-    const auto position = ids.begin() + search_id(ids, id).index;
-    if (is_addition) {
-      ids.insert(position, id);
-    } else if (ids.size() > 1) {
-      ids.erase(position);
-    } else {
-      cells_.erase(key);
+    cell.toggled_ids.push_back(id);
+    if (cell.toggled_ids.size() > compute_toggle_count_max(key, cell.entity_count)) {
+      cancel_pairs(cell.toggled_ids, cell.sorted_count);
+      cell.sorted_count = cell.entity_count;
     }
   }
   changes_.clear();
-}
-
-void CellIndex::merge_toggled_ids(CellKey key) {
-  auto node = toggled_ids_.extract(key);
-  if (node.empty()) {
-    return;
-  }
-  std::ranges::sort(node.mapped());
-  // An id enters and leaves in turn, so two changes cancel.
-  std::vector<EntityId> changed_ids;
-  for (const EntityId id : node.mapped()) {
-    !changed_ids.empty() && changed_ids.back() == id ? changed_ids.pop_back() : changed_ids.push_back(id);
-  }
-  std::vector<EntityId>& stored_ids = cells_.find(key)->entity_ids;
-  std::vector<EntityId> ids;
-  ids.reserve(stored_ids.size() + changed_ids.size());
-  std::ranges::set_symmetric_difference(stored_ids, changed_ids, std::back_inserter(ids));
-  if (ids.empty()) {
-    cells_.erase(key);
-  } else {
-    stored_ids = std::move(ids);
-  }
 }
 
 }  // namespace twinrender

@@ -1,24 +1,22 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include "logic/state/id_table.h"
 #include "world/grid.h"
 
 namespace twinrender {
 
-/// The ids of the entities in each cell. Changes wait for the next read or for a full batch, whose cache misses
-/// overlap.
+/// The ids of the entities in each cell. A change takes constant time, whatever the size of its cell, and a read sorts
+/// the cell's changes. The const functions write nothing.
 class CellIndex {
  public:
   /// id must not be in the cell.
   void add_entity(CellKey key, EntityId id) { queue_change({key, id, true}); }
   /// id must be in the cell.
   void remove_entity(CellKey key, EntityId id) { queue_change({key, id, false}); }
-  /// Returns them in ascending order. The result is valid until the next change.
-  [[nodiscard]] std::span<const EntityId> get_entity_ids(CellKey key);
-  /// Afterwards get_entity_ids() writes nothing until the next change, so threads may call it concurrently.
-  void flush_changes();
+  /// Returns false only if the cell is empty.
+  [[nodiscard]] bool may_have_entities(CellKey key) const;
+  /// Returns them in ascending order.
+  [[nodiscard]] std::vector<EntityId> list_entity_ids(CellKey key) const;
 
  private:
   struct Change {
@@ -29,18 +27,19 @@ class CellIndex {
 
   struct CellRecord {
     CellKey id = 0;
-    std::vector<EntityId> entity_ids;
+    /// The first sorted_count ascend. The cell holds those that occur an odd number of times.
+    std::vector<EntityId> toggled_ids;
+    std::uint32_t sorted_count = 0;
+    std::uint32_t entity_count = 0;
   };
 
   void queue_change(const Change& change);
   void apply_changes();
-  void merge_toggled_ids(CellKey key);
 
   /// Only the cells that are not empty.
   IdTable<CellRecord> cells_;
+  /// They wait for a full batch, whose cache misses overlap.
   std::vector<Change> changes_;
-  /// The ids that have entered or left each large cell since its last merge, once per change.
-  absl::flat_hash_map<CellKey, std::vector<EntityId>> toggled_ids_;
 };
 
 }  // namespace twinrender

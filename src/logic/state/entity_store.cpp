@@ -44,7 +44,6 @@ std::vector<NearbyEntity> EntityStore::find_nearest_at_tick_start(const NearestQ
 }
 
 void EntityStore::prepare_concurrent_reads() const {
-  cell_index_.flush_changes();
   current_index_.apply_moves(*this);
   tick_start_index_.prepare_concurrent_queries(*this);
 }

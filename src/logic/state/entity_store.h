@@ -70,9 +70,11 @@ class EntityStore {
   /// Returns the hash of all entities and timers. It does not depend on the order of the changes that led to them.
   [[nodiscard]] std::uint64_t get_hash() const { return hash_; }
   /// Returns them in ascending order.
-  [[nodiscard]] std::span<const EntityId> get_cell_entity_ids(CellKey key) const {
-    return cell_index_.get_entity_ids(key);
+  [[nodiscard]] std::vector<EntityId> list_cell_entity_ids(CellKey key) const {
+    return cell_index_.list_entity_ids(key);
   }
+  /// Returns false only if the cell is empty.
+  [[nodiscard]] bool may_have_cell_entities(CellKey key) const { return cell_index_.may_have_entities(key); }
   /// Requires that the entity exists.
   [[nodiscard]] CellKey get_cell_key(EntityId id) const { return grid_.get_cell_key(find_entity(id)->position); }
   /// Returns the current tick's changes, with repeats.
@@ -122,7 +124,7 @@ class EntityStore {
   Tick tick_ = 0;
   std::uint64_t hash_ = 0;
   SnapshotTable<Entity> entities_;
-  mutable CellIndex cell_index_;
+  CellIndex cell_index_;
   mutable NearestIndex current_index_;
   mutable NearestIndex tick_start_index_;
   std::vector<EntityMove> moves_;

@@ -110,9 +110,8 @@ std::span<const NearbyEntity> NearestIndex::load_cell(const EntityStore& store, 
     return cell->second.entities;
   }
   record_later_moves(store);
-  const std::span<const EntityId> ids = store.get_cell_entity_ids(key);
   const auto moved = later_moved_entities_.find(key);
-  if (ids.empty() && moved == later_moved_entities_.end()) {
+  if (!store.may_have_cell_entities(key) && moved == later_moved_entities_.end()) {
     return {};
   }
   std::unique_lock lock(*loaded_cells_mutex_);
@@ -120,6 +119,7 @@ std::span<const NearbyEntity> NearestIndex::load_cell(const EntityStore& store, 
     return cell->second.entities;
   }
   lock.unlock();
+  const std::vector<EntityId> ids = store.list_cell_entity_ids(key);
   std::vector<NearbyEntity> entities =
       moved != later_moved_entities_.end() ? moved->second : std::vector<NearbyEntity>{};
   entities.reserve(entities.size() + ids.size());
