@@ -36,7 +36,7 @@ EdgeNode::EdgeNode(TimePoint now, EdgeSettings settings, const Game& game,
       boot_id_(random.draw<std::uint64_t>() | 1U),
       feed_(
           {boot_id_, settings_.feed_node_count, settings_.preferred_feed_index, settings_.defect == hidden_state_defect,
-           settings_.feed_node_ids, settings_.logic_nodes, settings_.cluster_id},
+           settings_.feed_node_ids, settings_.logic_nodes, settings_.cluster_id, settings_.site.position},
           game.get_profile(), feed_sender),
       registrar_(settings_.site, boot_id_, get_content_versions(game.get_profile())),
       stalls_(settings_.site.position, boot_id_, settings_.poll_interval),

@@ -12,15 +12,6 @@
 namespace twinrender {
 namespace {
 
-/// More than a client caches. With one server each and short ids, they fit in one page.
-constexpr std::size_t site_count_max = 20;
-
-double compute_radius_m(const Projection& projection, const SiteList& servers) {
-  const std::vector<NearbySite> sites = find_nearest_sites(servers, projection, {}, site_count_max + 1);
-  return sites.size() > site_count_max ? get_distance_m(sites.back().position, {})
-                                       : std::numeric_limits<double>::infinity();
-}
-
 std::size_t get_encoded_size(const SiteDescriptor& server) {
   static const std::size_t empty_size = encode_message(DownlinkMessage{SiteUpdate{}}).size();
   return encode_message(DownlinkMessage{SiteUpdate{.sites = {server}}}).size() - empty_size;
@@ -40,7 +31,7 @@ void append_page(SiteUpdate update, EncodedSiteUpdate& encoded) {
 EncodedSiteUpdate encode_site_update(GeoPosition center, const SiteList& servers, const SiteStalls& stalls,
                                      const std::vector<Hotspot>& hotspots, Tick corrected_tick) {
   const Projection projection(center);
-  const double radius_m = compute_radius_m(projection, servers);
+  const double radius_m = compute_listing_radius_m(servers, projection);
   SiteList covered_servers;
   std::ranges::copy_if(servers, std::back_inserter(covered_servers), [&](const SiteDescriptor& server) {
     return get_distance_m(projection.project(server.position), {}) < radius_m;

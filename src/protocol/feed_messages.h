@@ -45,11 +45,13 @@ struct FeedRequest {
   TaggedPosition seen_position;
   /// The cluster that sent that update. After a restore into a new cluster, it differs from cluster_id.
   std::uint64_t seen_cluster_id = 0;
+  /// Selects the sites that a subscription gets, which are all without it. Only a request that starts one needs it.
+  std::optional<GeoPosition> site_position;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.protocol_versions, self.view_range_cm, self.boot_id, self.subscription_id, self.received_update_count,
           self.ping_time, self.commands, self.cluster_id, Compact(self.seen_tick), Compact(self.seen_clock_epoch),
-          Compact(self.visible_entity_count_max), self.seen_position, self.seen_cluster_id);
+          Compact(self.visible_entity_count_max), self.seen_position, self.seen_cluster_id, self.site_position);
   }
   static constexpr std::size_t fixed_field_count = 3;
 };
@@ -181,7 +183,7 @@ struct SessionSnapshot {
   static constexpr std::size_t fixed_field_count = 10;
 };
 
-/// A change of the site directory.
+/// A change of the edge's part of the site directory.
 using SiteChange = std::variant<RegisterSiteCommand, RemoveSiteCommand>;
 
 /// One log entry's effect on an edge's replica. The fields apply in their order here.

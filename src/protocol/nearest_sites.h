@@ -15,4 +15,8 @@ struct NearbySite {
 [[nodiscard]] std::vector<NearbySite> find_nearest_sites(const SiteList& servers, const Projection& projection,
                                                          PlanePosition center, std::size_t count_max);
 
+/// Returns the distance from the origin of projection within which an edge there lists all servers to its clients. It
+/// is that of the nearest omitted site, or infinite.
+[[nodiscard]] double compute_listing_radius_m(const SiteList& servers, const Projection& projection);
+
 }  // namespace twinrender

@@ -212,6 +212,9 @@ void FeedClient::send_requests(TimePoint now) {
             connections_[id] ? connections_[id]->take_request(now, ping_interval, !commands.empty()) : std::nullopt) {
       request->view_range_cm = view_range_cm_;
       request->visible_entity_count_max = visible_entity_count_max_;
+      if (request->subscription_id != 0 && connections_[id]->get_delivered_tick() == 0) {
+        request->site_position = settings_.site_position;
+      }
       request->boot_id = settings_.boot_id;
       request->commands = commands;
       request->cluster_id = cluster_choice_.get_cluster_id().value_or(0);

@@ -25,13 +25,15 @@ struct FeedClientSettings {
   std::vector<FeedNode> logic_nodes;
   /// The only cluster that the edge joins, or 0 for that of most feed nodes.
   std::uint64_t cluster_id = 0;
+  /// See FeedRequest.
+  std::optional<GeoPosition> site_position;
 };
 
 struct FeedOutput {
   /// In strictly increasing tick order, also across snapshots and changes of feed node.
   std::vector<WorldVersionPointer> versions;
   std::vector<AttachRejection> rejections;
-  /// Set when the site directory has arrived or changed.
+  /// Set when the nearby part of the site directory has arrived or changed.
   std::shared_ptr<const SiteList> sites;
   /// The latest result of this edge's RegisterSiteCommands.
   std::optional<SiteLease> site_lease;

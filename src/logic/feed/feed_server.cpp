@@ -26,6 +26,9 @@ bool FeedServer::handle_request(TimePoint now, ConnectionId connection_id, const
   }
   connection.window.retain_newest_updates(connection.sent_update_count - request.received_update_count +
                                           connection.held_updates.size());
+  if (request.site_position && is_valid_position(*request.site_position)) {
+    connection.site_position = request.site_position;
+  }
   const bool is_accepted = is_edge_accepted(request);
   if (is_accepted && request.subscription_id != connection.subscription_id) {
     change_subscription(connection, request.subscription_id);
@@ -140,7 +143,7 @@ void FeedServer::try_start_stream(TimePoint now, ConnectionId connection_id, Con
   if (snapshot_allowance_.get_balance(now) >= snapshot_interval) {
     snapshot_allowance_.spend(now, snapshot_interval);
     connection.is_streaming = true;
-    builder_.add_edge(connection.boot_id, connection.visible_entity_count_max);
+    builder_.add_edge(connection.boot_id, connection.visible_entity_count_max, connection.site_position);
     ++statistics_.snapshot_count;
     queue_update(connection_id, take_update(now, connection));
   }

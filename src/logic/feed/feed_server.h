@@ -65,6 +65,7 @@ class FeedServer {
   struct Connection {
     BootId boot_id = 0;
     std::uint32_t visible_entity_count_max = 0;
+    std::optional<GeoPosition> site_position;
     SubscriptionId subscription_id = 0;
     /// The edge has subscribed again on a newer connection, so subscription_id is not served.
     bool is_superseded = false;

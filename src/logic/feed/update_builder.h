@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "logic/feed/crowd_interest.h"
+#include "logic/feed/site_neighborhood.h"
 #include "logic/state/logic_state.h"
 
 namespace twinrender {
@@ -15,8 +16,8 @@ class UpdateBuilder {
   explicit UpdateBuilder(const LogicState& state) : state_(state) {}
 
   /// Starts the edge's interest, and makes its next update a snapshot. Requires that it is not subscribed.
-  /// visible_entity_count_max is that of FeedRequest.
-  void add_edge(BootId boot_id, std::uint32_t visible_entity_count_max);
+  /// The other parameters are those of FeedRequest.
+  void add_edge(BootId boot_id, std::uint32_t visible_entity_count_max, std::optional<GeoPosition> site_position = {});
   void remove_edge(BootId boot_id);
   /// Adds members to the next update of every subscribed edge, and to every later snapshot.
   void set_members(std::vector<FeedNode> members);
@@ -49,6 +50,7 @@ class UpdateBuilder {
     /// The neighborhoods that avatars have left in this tick. They are released last, so that a cell that stays
     /// visible is not dropped and sent again.
     std::vector<CellKey> vacated_cells;
+    SiteNeighborhood sites;
     Bytes inputs;
     FeedUpdate update;
     std::uint64_t update_count = 0;
@@ -69,6 +71,7 @@ class UpdateBuilder {
 
   const LogicState& state_;
   std::vector<FeedNode> members_;
+  SiteList advertised_sites_;  ///< Valid unless edges_ is empty.
   Tick corrected_tick_ = 0;
   TaggedPosition position_;
   absl::node_hash_map<BootId, Edge> edges_;

@@ -1,0 +1,56 @@
+#include "logic/feed/site_neighborhood.h"
+
+#include "protocol/nearest_sites.h"
+
+namespace twinrender {
+namespace {
+
+/// Covers an edge whose arithmetic rounds a distance differently.
+constexpr double radius_margin_m = 1;
+
+bool is_within(const Projection& projection, double radius_m, const SiteDescriptor& server) {
+  return get_distance_m(projection.project(server.position), {}) <= radius_m;
+}
+
+}  // namespace
+
+bool SiteNeighborhood::has_server(const std::string& id) const {
+  return std::ranges::binary_search(servers_, id, {}, &SiteDescriptor::id);
+}
+
+bool SiteNeighborhood::is_affected(std::span<const SiteChange> changes) const {
+  return std::ranges::any_of(changes, [this](const SiteChange& change) {
+    const auto* registration = std::get_if<RegisterSiteCommand>(&change);
+    return registration == nullptr
+               ? has_server(std::get<RemoveSiteCommand>(change).site_id)
+               : has_server(registration->site.id) ||
+                     is_within(Projection(center_.value_or(GeoPosition{})), radius_m_, registration->site);
+  });
+}
+
+std::vector<SiteChange> SiteNeighborhood::update_servers(const SiteList& directory) {
+  const Projection projection(center_.value_or(GeoPosition{}));
+  if (center_) {
+    radius_m_ = compute_listing_radius_m(directory, projection) + radius_margin_m;
+  }
+  SiteList servers;
+  std::ranges::copy_if(directory, std::back_inserter(servers),
+                       [&](const SiteDescriptor& server) { return is_within(projection, radius_m_, server); });
+  const SiteList previous_servers = std::exchange(servers_, std::move(servers));
+
+  std::vector<SiteChange> changes;
+  for (const SiteDescriptor& server : previous_servers) {
+    if (!has_server(server.id)) {
+      changes.emplace_back(RemoveSiteCommand{server.id});
+    }
+  }
+  for (const SiteDescriptor& server : servers_) {
+    const auto previous = std::ranges::lower_bound(previous_servers, server.id, {}, &SiteDescriptor::id);
+    if (previous == previous_servers.end() || *previous != server) {
+      changes.emplace_back(RegisterSiteCommand{server});
+    }
+  }
+  return changes;
+}
+
+}  // namespace twinrender

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <limits>
+
+#include "protocol/feed_messages.h"
+
+namespace twinrender {
+
+/// The part of the site directory that one edge holds: every server up to the first site that the edge no longer lists
+/// to its clients. It is a function of the directory alone, so all feed nodes give an edge the same.
+class SiteNeighborhood {
+ public:
+  /// Without center, it is the whole directory.
+  explicit SiteNeighborhood(std::optional<GeoPosition> center = {}) : center_(center) {}
+
+  /// Returns false if changes of the directory cannot have changed this part.
+  [[nodiscard]] bool is_affected(std::span<const SiteChange> changes) const;
+  /// Returns the changes since the last call. directory is in ascending id order.
+  [[nodiscard]] std::vector<SiteChange> update_servers(const SiteList& directory);
+
+ private:
+  [[nodiscard]] bool has_server(const std::string& id) const;
+
+  std::optional<GeoPosition> center_;
+  double radius_m_ = std::numeric_limits<double>::infinity();
+  SiteList servers_;  ///< In ascending id order.
+};
+
+}  // namespace twinrender
