@@ -3,6 +3,7 @@
 #include <benchmark/benchmark.h>
 #include <hwy/targets.h>
 
+#include "imaging/reprojection.h"
 #include "support/twin_experiment.h"
 
 namespace twinrender {
@@ -112,6 +113,41 @@ void measure_transition(benchmark::State& state) {
   }
 }
 
+/// The second argument is the frame scale, and the third the field of view in degrees.
+void measure_view(benchmark::State& state) {
+  const std::vector<SceneScript> scripts = create_scripts(state);
+  const auto scaled_game = game.create_scaled_game(state.range(1));
+  const auto renderer = scaled_game->create_renderer({});
+  Bytes frame(scaled_game->get_profile().frame_format.get_frame_size());
+  Tick tick = 0;
+  for ([[maybe_unused]] auto iteration : state) {
+    Scene scene = scripts[1].get_scene(1 + tick++ % script_tick_count);
+    scene.pose.field_of_view = state.range(2) * 65536 / 360;
+    renderer->render(scene, frame);
+  }
+}
+
+Reprojection compute_typical_reprojection(std::uint16_t yaw) {
+  return compute_reprojection(ViewProjection::perspective, format, {.field_of_view = 19'456}, {yaw, 200, 100});
+}
+
+void measure_compute_reprojection(benchmark::State& state) {
+  std::uint16_t yaw = 0;
+  for ([[maybe_unused]] auto iteration : state) {
+    benchmark::DoNotOptimize(compute_typical_reprojection(++yaw));
+  }
+}
+
+/// The argument is the frame scale.
+void measure_reproject_pixels(benchmark::State& state) {
+  const FrameFormat scaled_format = game.create_scaled_game(state.range(0))->get_profile().frame_format;
+  const Bytes frame(scaled_format.get_frame_size(), 1);
+  Bytes display(frame.size());
+  for ([[maybe_unused]] auto iteration : state) {
+    reproject_pixels(scaled_format, compute_typical_reprojection(300).matrix, frame, display);
+  }
+}
+
 /// The second argument is 0 for moves and 1 for taps. The time includes the lookups in MapWorld.
 void measure_apply_input(benchmark::State& state) {
   MapWorld world(game.get_logic());
@@ -135,6 +171,9 @@ BENCHMARK_CAPTURE(measure_decode, lz4, "lz4")->DenseRange(0, 2);
 BENCHMARK_CAPTURE(measure_decode, tile, "tile")->DenseRange(0, 2);
 BENCHMARK(measure_compare_frames)->Arg(0);
 BENCHMARK(measure_transition);
+BENCHMARK(measure_view)->ArgsProduct({{0}, {1, 5}, {90, 107}});
+BENCHMARK(measure_compute_reprojection);
+BENCHMARK(measure_reproject_pixels)->Arg(1)->Arg(5)->Arg(15);
 BENCHMARK(measure_apply_input)->ArgsProduct({{2}, {0, 1}});
 
 }  // namespace

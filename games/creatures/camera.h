@@ -21,7 +21,8 @@ constexpr FrameFormat get_scaled_format(std::uint32_t frame_scale) {
   return {frame_width * frame_scale, frame_height * frame_scale};
 }
 
-/// The field of view is always a quarter turn.
+/// The field of view of the panorama's pixels. ViewWindow draws any other.
+inline constexpr std::uint16_t quarter_turn = 16384;
 inline constexpr int columns_per_turn = 4 * frame_width;
 inline constexpr int angle_per_pixel = 65536 / columns_per_turn;
 /// Pitch is clamped to this many rows, about 45 degrees.
@@ -34,6 +35,11 @@ inline constexpr int ground_scale = 32'600;
 /// Returns the shortest signed distance that is equivalent to column_count around the panorama.
 constexpr int wrap_columns(int column_count) {
   return ((column_count + columns_per_turn / 2) & (columns_per_turn - 1)) - columns_per_turn / 2;
+}
+
+/// True if a frame of pose shows the panorama's pixels unscaled. A pose without a field of view does.
+constexpr bool is_unscaled_view(const ViewPose& pose) {
+  return pose.field_of_view == quarter_turn || pose.field_of_view == 0;
 }
 
 /// The panorama coordinates of the frame's top left pixel. Roll and field of view are ignored.

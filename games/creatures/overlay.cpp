@@ -50,8 +50,11 @@ void draw_reticle(Tick tick, std::uint8_t* frame) {
 
 }  // namespace
 
-void draw_overlay(Tick tick, std::uint32_t score, std::uint8_t* frame) {
-  draw_score(score, frame);
+void draw_overlay(Tick tick, std::uint32_t score, std::uint16_t field_of_view, std::uint8_t* frame) {
+  const auto get_margin = [&](int size) {
+    return (size - size * quarter_turn / std::max(field_of_view, quarter_turn)) / 2;
+  };
+  draw_score(score, frame + get_margin(frame_height) * frame_width + get_margin(frame_width));
   draw_reticle(tick, frame);
 }
 

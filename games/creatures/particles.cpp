@@ -22,11 +22,11 @@ void Particles::add_taps(const PlayerData& player) {
   }
 }
 
-std::span<const Sprite> Particles::project(Tick tick, const Camera& camera, Sprites& storage) const {
+std::span<const Sprite> Particles::project(const Scene& scene, const Camera& camera, Sprites& storage) const {
   std::size_t count = 0;
   for (const Burst& burst : bursts_) {
-    const std::uint32_t unsigned_age = static_cast<std::uint32_t>(tick) - burst.start_tick;
-    if (!burst.is_started || unsigned_age >= lifetime_tick_count) {
+    const std::uint32_t unsigned_age = static_cast<std::uint32_t>(scene.tick) - burst.start_tick;
+    if (!burst.is_started || unsigned_age >= lifetime_tick_count || unsigned_age < scene.tick - scene.state_tick) {
       continue;
     }
     const int age = unsigned_age;

@@ -2,6 +2,7 @@
 
 #include "creatures/entities.h"
 #include "creatures/sprite_atlas.h"
+#include "twinrender/renderer.h"
 
 namespace twinrender::creatures {
 
@@ -16,7 +17,8 @@ class Particles {
 
   /// Starts a burst for each tap that player names for the first time.
   void add_taps(const PlayerData& player);
-  [[nodiscard]] std::span<const Sprite> project(api::Tick tick, const Camera& camera, Sprites& storage) const;
+  /// Omits the bursts after scene.state_tick, which the first renderings of later ticks have added.
+  [[nodiscard]] std::span<const Sprite> project(const Scene& scene, const Camera& camera, Sprites& storage) const;
 
  private:
   struct Burst {

@@ -5,6 +5,7 @@
 #include "creatures/particles.h"
 #include "creatures/projection.h"
 #include "creatures/scaled_canvas.h"
+#include "creatures/view_window.h"
 
 namespace twinrender::creatures {
 namespace {
@@ -20,20 +21,30 @@ class ScaledRenderer final : public Renderer {
   }
 
   void render(const Scene& scene, MutableByteView frame) override {
-    advance(scene);
+    if (!scene.is_second_rendering) {
+      advance(scene);
+    }
+    if (is_unscaled_view(scene.pose)) {
+      draw_tile(scene, frame);
+    } else {
+      ViewWindow(scene.pose, frame_scale_).draw_scene(scene, std::bind_front(&ScaledRenderer::draw_tile, this), frame);
+    }
+    map_luma(exposure_.get_tone_curve(), frame.first(get_scaled_format(frame_scale_).get_luma_size()));
+    std::array<std::uint8_t, luma_size> overlay{};
+    draw_overlay(scene.tick, get_player_data(*scene.avatar).score, scene.pose.field_of_view, overlay.data());
+    ScaledCanvas(frame_scale_, scene.pose, frame).enlarge_overlay(overlay);
+  }
+
+ private:
+  void draw_tile(const Scene& scene, MutableByteView frame) const {
     ScaledCanvas canvas(frame_scale_, scene.pose, frame);
     canvas.draw_backdrop(get_eye_position(scene));
     EntitySprites entity_sprites;
     canvas.draw_sprites(project_entities(scene, entity_sprites));
     Particles::Sprites spark_sprites;
-    canvas.draw_sprites(particles_.project(scene.tick, Camera(scene.pose), spark_sprites));
-    map_luma(exposure_.get_tone_curve(), frame.first(get_scaled_format(frame_scale_).get_luma_size()));
-    std::array<std::uint8_t, luma_size> overlay{};
-    draw_overlay(scene.tick, get_player_data(*scene.avatar).score, overlay.data());
-    canvas.enlarge_overlay(overlay);
+    canvas.draw_sprites(particles_.project(scene, Camera(scene.pose), spark_sprites));
   }
 
- private:
   int frame_scale_;
   Exposure exposure_;
   Particles particles_;

@@ -209,7 +209,7 @@ twinrender_result twinrender_client_set_pose_prediction(twinrender_client* clien
 /// Sets *lead_ns to the time from the choice of a frame's pose to its display, or to 0 before the first request.
 twinrender_result twinrender_client_get_pose_lead(twinrender_client* client, int64_t* lead_ns);
 /// Widens each side of the field of view by degrees_per_s, from 0 to 1000, for each second of that lead, up to a total
-/// of 150 degrees. The default is 0, because only an application that reprojects can display the wider frame.
+/// of 150 degrees. The default is 0, unless the application has enabled reprojection. See client_reprojection.h.
 twinrender_result twinrender_client_set_view_margin(twinrender_client* client, double degrees_per_s);
 /// Adds a position fix in degrees, which selects the site. Call it once or twice per second.
 twinrender_result twinrender_client_set_position(twinrender_client* client, double latitude, double longitude);
@@ -221,12 +221,16 @@ twinrender_result twinrender_client_set_gate_thresholds(twinrender_client* clien
                                                         const twinrender_gate_thresholds* thresholds);
 /// The most latency that the client adds in order to bridge stalls and loss, from 0 to 200 ms. The default is 110 ms.
 twinrender_result twinrender_client_set_latency_budget(twinrender_client* client, int64_t latency_budget_ns);
+/// How many decoders may exist at once, at least 2. Call it before twinrender_client_set_position(). With 4, frames
+/// keep fresh poses at any added latency, through second renderings. The default is 4 for the library's codecs and
+/// decode_frame, and 2 for an application's decoder, since a device may have no more. See docs/radio-links.md.
+twinrender_result twinrender_client_set_decoder_count_max(twinrender_client* client, uint32_t count);
 /// Replaces credentials that are about to expire by others for the same session.
 twinrender_result twinrender_client_set_credentials(twinrender_client* client, const char* credentials);
 
 /// Call it once per refresh, as late as possible; display_time_ns is at most 1 s ahead. Copies the frame for that
 /// refresh into pixels, whose size is at least twinrender_get_frame_size(), and fills frame, which may be null.
-/// TWINRENDER_EMPTY means that the previous image stays; pixels is then unspecified.
+/// TWINRENDER_EMPTY means that the previous image stays; pixels is then unchanged.
 twinrender_result twinrender_client_get_frame(twinrender_client* client, int64_t display_time_ns, uint8_t* pixels,
                                               size_t size, twinrender_frame* frame);
 /// Takes the oldest event. The handle keeps the newest 4096.

@@ -19,9 +19,10 @@ typedef struct twinrender_encoded_frame {
   size_t size;
 } twinrender_encoded_frame;
 
-/// Each stream has a decoder with a new id, and at most two exist. The callbacks run one at a time: on the handle's
-/// video thread or in twinrender_client_process(), and in twinrender_client_destroy(). They may report to the handle,
-/// and should not wait, since that delays the other stream. None precedes twinrender_client_set_position().
+/// Each decoder has a new id, and at most two exist unless twinrender_client_set_decoder_count_max() allows more. The
+/// callbacks run one at a time: on the handle's video thread or in twinrender_client_process(), and in
+/// twinrender_client_destroy(). They may report to the handle, and should not wait, since that delays the other
+/// decoders. None precedes twinrender_client_set_position().
 typedef struct twinrender_async_decoder {
   /// Starts to create a decoder, which gets no frame before twinrender_client_report_decoder_ready().
   void (*create)(void* user_data, uint32_t decoder_id);

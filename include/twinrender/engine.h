@@ -38,6 +38,9 @@ typedef enum twinrender_request_type {
   TWINRENDER_REQUEST_ADVANCE = 2,  ///< The same without a frame. It must cost much less.
   /// Discard all state of the last session. Ticks may then start lower. Only type is set.
   TWINRENDER_REQUEST_RESET = 3,
+  /// Only if the game has GameProfile::has_second_rendering. Write the frame of an earlier tick with a new pose, and
+  /// leave temporal state unchanged.
+  TWINRENDER_REQUEST_RENDER_AGAIN = 4,
 } twinrender_request_type;
 
 /// Its pointers are into shared memory, and valid until it is completed. See Scene and RenderRequest in renderer.h.
@@ -49,7 +52,7 @@ typedef struct twinrender_request {
   const twinrender_entity* avatar;
   const twinrender_entity* entities;  ///< In unspecified order.
   size_t entity_count;
-  /// Null unless type is TWINRENDER_REQUEST_RENDER. Write all of it, in the layout of twinrender_frame_format.
+  /// Null unless the request renders. Write all of it, in the layout of twinrender_frame_format.
   uint8_t* frame;
   /// Null unless the similarity gate compares the frame. It has one zero byte per pixel. Set those of cosmetic effects.
   uint8_t* cosmetic_mask;

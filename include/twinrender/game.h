@@ -158,6 +158,9 @@ struct GameProfile {
   /// rendering the earlier look while Scene::content_version asks for it. See docs/updates.md.
   std::uint32_t content_version_min = 1;
   std::uint32_t content_version_max = 1;
+  /// The renderers honor Scene::is_second_rendering, which keeps poses fresh on a bad link. It is off by default, since
+  /// their ticks then no longer only rise. See docs/renderers.md and journal/second-rendering.md.
+  bool has_second_rendering = false;
 };
 
 /// Everything that the service needs from a game. All functions are thread-safe.

@@ -35,6 +35,9 @@ struct Scene {
   std::span<const SceneRecord> records{};
   /// Changes with records, so that a renderer need not parse them for each frame. It is 0 without any.
   std::uint64_t records_hash = 0;
+  /// Only with GameProfile::has_second_rendering: an earlier frame has had this tick and state, with an older pose, and
+  /// frames of later ticks may have followed. Render it without changing anything that those frames depend on.
+  bool is_second_rendering = false;
 };
 
 /// One session's renderer. It may keep temporal state, such as exposure, that converges when two renderers get the

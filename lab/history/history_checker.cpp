@@ -2,6 +2,7 @@
 
 #include "history/definitions.h"
 #include "history/input_verifier.h"
+#include "history/pose_age_log.h"
 #include "history/time_interval.h"
 
 namespace twinrender {
@@ -30,6 +31,7 @@ struct HistoryChecker::Player {
   /// The display_us of the latest frame, and whether it was decoded after that time.
   std::optional<std::int64_t> last_display_us;
   bool was_decoded_late = false;
+  PoseAgeLog pose_ages;
 
   [[nodiscard]] Tick get_tick() const { return run.first_tick + run.frame_count - 1; }
 };
@@ -88,7 +90,7 @@ void HistoryChecker::record_frame(std::size_t player_index, const FrameRecord& f
   summary_.verified_frame_count += frame.is_verified ? 1 : 0;
   append_frame(player, frame);
   player.inputs.record_frame(frame);
-  measure_frame(frame);
+  measure_frame(player, frame);
   measure_decode(player, frame);
 }
 
@@ -136,19 +138,26 @@ void HistoryChecker::append_frame(Player& player, const FrameRecord& frame) {
   player.state_tick = frame.state_tick;
 }
 
-void HistoryChecker::measure_frame(const FrameRecord& frame) {
+void HistoryChecker::measure_frame(Player& player, const FrameRecord& frame) {
   const std::chrono::microseconds pose_age(frame.display_us - frame.pose_us);
   const int predicted_count = frame.state_tick < frame.tick ? 1 : 0;
   SecondTotals& totals = get_timeline_entry(summary_.seconds, frame.display_us);
+  const std::int64_t pose_age_ms = ceil<std::chrono::milliseconds>(pose_age).count();
+  player.pose_ages.add_frame(frame.display_us, pose_age_ms, player.summary.attempts, warmup_us_,
+                             summary_.handover_pose_age_ms);
   ++summary_.frame_count;
   ++totals.frame_count;
   totals.predicted_frame_count += predicted_count;
   totals.pose_age_sum_us += pose_age.count();
   if (static_cast<double>(frame.display_us) >= warmup_us_) {
     summary_.measured_predicted_frame_count += predicted_count;
-    summary_.pose_age_ms.add(ceil<std::chrono::milliseconds>(pose_age).count());
+    summary_.pose_age_ms.add(pose_age_ms);
     if (frame.view_error_deg) {
       summary_.view_error_hundredths.add(std::llrint(std::ceil(*frame.view_error_deg * 100)));
+    }
+    if (frame.displayed_view_error_deg) {
+      summary_.displayed_view_error_hundredths.add(std::llrint(std::ceil(*frame.displayed_view_error_deg * 100)));
+      summary_.uncovered_frame_count += frame.is_uncovered ? 1 : 0;
     }
   }
 }
@@ -231,6 +240,7 @@ void HistoryChecker::record_leave(std::size_t player_index) {
              get_freeze_window(attempt).overlaps(to_time_interval(gap.interval));
     });
   });
+  player.pose_ages.flush_runs(player.summary.attempts, warmup_us_, summary_.handover_pose_age_ms);
   std::ranges::sort(player.summary.attempts, {}, &AttemptEntry::start_us);
   summary_.players.push_back(std::move(player.summary));
   players_[player_index].reset();

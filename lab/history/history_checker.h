@@ -41,7 +41,7 @@ class HistoryChecker final : public HistorySink {
   std::uint32_t get_site_index(std::string_view site_id);
   void check_succession(const Player& player, const FrameRecord& frame);
   void append_frame(Player& player, const FrameRecord& frame);
-  void measure_frame(const FrameRecord& frame);
+  void measure_frame(Player& player, const FrameRecord& frame);
   void measure_decode(Player& player, const FrameRecord& frame);
 
   const Scenario& scenario_;

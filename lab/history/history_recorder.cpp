@@ -65,7 +65,8 @@ class TableWriter {
         frames_path_(get_path(directory, "frames", name)),
         frames_(frames_path_,
                 "player_id,display_us,received_us,pose_us,tick,state_tick,site_id,stream_epoch,input_sequence,"
-                "input_digest,decoded_us,view_error_deg,gap_cause,is_verified,is_corrupt"),
+                "input_digest,decoded_us,view_error_deg,gap_cause,is_verified,is_corrupt,displayed_view_error_deg,"
+                "is_uncovered"),
         inputs_(get_path(directory, "inputs", name), "player_id,sequence,kind,payload_hex,created_us,ack_us,ack_tick"),
         handovers_(get_path(directory, "handovers", name),
                    "player_id,kind,source_site_id,destination_site_id,start_us,switch_us,end_us,outcome,reason,"
@@ -133,7 +134,8 @@ class TableWriter {
     frames_.write_row(player_id, frame.display_us, frame.received_us, frame.pose_us, frame.tick, frame.state_tick,
                       event.site_id, frame.stream_epoch, frame.input_sequence, frame.input_digest, frame.decoded_us,
                       frame.view_error_deg, frame.gap_cause ? get_name(*frame.gap_cause) : "",
-                      frame.is_verified ? 1 : 0, frame.is_corrupt ? 1 : 0);
+                      frame.is_verified ? 1 : 0, frame.is_corrupt ? 1 : 0, frame.displayed_view_error_deg,
+                      frame.is_uncovered ? 1 : 0);
   }
 
   void write(std::string_view player_id, const HandoverRecord& handover) {

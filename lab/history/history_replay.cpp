@@ -55,6 +55,8 @@ class TableReplayer {
     const std::optional<std::size_t> gap_cause = reader.find_column("gap_cause");
     const std::optional<std::size_t> is_verified = reader.find_column("is_verified");
     const std::optional<std::size_t> is_corrupt = reader.find_column("is_corrupt");
+    const std::optional<std::size_t> displayed_view_error_deg = reader.find_column("displayed_view_error_deg");
+    const std::optional<std::size_t> is_uncovered = reader.find_column("is_uncovered");
     absl::flat_hash_set<std::size_t> player_indexes;
     while (reader.read_row()) {
       const std::size_t player_index = get_player_index(reader, player_id);
@@ -70,7 +72,9 @@ class TableReplayer {
                ? std::optional(get_enum<FreezeCause>(reader, *gap_cause, freeze_cause_names))
                : std::nullopt,
            reader.find_number<std::uint32_t>(is_verified, 0, 1) == 1U,
-           reader.find_number<std::uint32_t>(is_corrupt, 0, 1) == 1U});
+           reader.find_number<std::uint32_t>(is_corrupt, 0, 1) == 1U,
+           reader.find_number(displayed_view_error_deg, 0.0, 180.0),
+           reader.find_number<std::uint32_t>(is_uncovered, 0, 1) == 1U});
     }
     return player_indexes;
   }
@@ -154,18 +158,18 @@ Evaluation evaluate_recorded_history(const Scenario& scenario, const std::filesy
 
   HistoryChecker checker(scenario);
   TableReplayer replayer(scenario, checker);
-  // The checker needs each input before the frames that include it.
+  // The checker needs each input before the frames that include it, and each handover before those of its window.
   for (const std::filesystem::path& path : list_table("inputs")) {
     replayer.replay_inputs(CsvReader(path));
+  }
+  for (const std::filesystem::path& path : list_table("handovers")) {
+    replayer.replay_handovers(CsvReader(path));
   }
   std::vector<std::string> load_generator_names(scenario.players.size());
   for (const std::filesystem::path& path : list_table("frames")) {
     for (const std::size_t player_index : replayer.replay_frames(CsvReader(path))) {
       load_generator_names[player_index] = get_load_generator_name(path);
     }
-  }
-  for (const std::filesystem::path& path : list_table("handovers")) {
-    replayer.replay_handovers(CsvReader(path));
   }
   for (const std::filesystem::path& path : list_files(history_directory, "join_refusals", ".csv")) {
     replayer.replay_join_refusals(CsvReader(path));

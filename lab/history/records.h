@@ -25,6 +25,8 @@ struct FrameRecord {
   /// See ClientTuning::should_verify_frames.
   bool is_verified = false;
   bool is_corrupt = false;
+  std::optional<double> displayed_view_error_deg;  ///< After reprojection, and absent without it.
+  bool is_uncovered = false;                       ///< The reprojected frame lacks a part of the display.
 };
 
 enum class InputKind : std::uint8_t { tap, move };

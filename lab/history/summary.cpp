@@ -46,6 +46,9 @@ void HistorySummary::merge(HistorySummary other) {
     add_reason_count(addition);
   }
   frame_flicker_thousandths.merge(other.frame_flicker_thousandths);
+  handover_pose_age_ms.merge(other.handover_pose_age_ms);
+  displayed_view_error_hundredths.merge(other.displayed_view_error_hundredths);
+  uncovered_frame_count += other.uncovered_frame_count;
   for (const GateFailureCount& addition : other.gate_failure_counts) {
     add_gate_failure_count(addition);
   }

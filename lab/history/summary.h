@@ -143,6 +143,10 @@ struct HistorySummary {
   std::uint64_t verified_frame_count = 0;
   Histogram frame_flicker_thousandths;
   std::vector<GateFailureCount> gate_failure_counts;  ///< Sorted by limit and region.
+  Histogram handover_pose_age_ms;                     ///< Of the frames in the windows of completed handovers.
+  /// Both count only reprojected frames.
+  Histogram displayed_view_error_hundredths;
+  std::uint64_t uncovered_frame_count = 0;
 
   void add_reason_count(const ReasonCount& addition);
   void add_gate_failure_count(const GateFailureCount& addition);
@@ -169,7 +173,8 @@ struct HistorySummary {
   }
   /// The fields that end a file of format version 4.
   static void visit_version_4_fields(auto& self, auto& visit) {
-    visit(self.frame_flicker_thousandths, self.gate_failure_counts);
+    visit(self.frame_flicker_thousandths, self.gate_failure_counts, self.handover_pose_age_ms,
+          self.displayed_view_error_hundredths, self.uncovered_frame_count);
   }
 };
 

@@ -13,8 +13,8 @@ void PlayerRecorder::record_input(TimePoint now, InputSequence sequence, InputKi
 }
 
 void PlayerRecorder::record_refresh(TimePoint display_time, const std::optional<PresentedFrame>& frame,
-                                    TimePoint decoded_time, const ViewPose& true_pose,
-                                    std::optional<FreezeCause> gap_cause) {
+                                    const std::optional<Reprojection>& reprojection, TimePoint decoded_time,
+                                    const ViewPose& true_pose, std::optional<FreezeCause> gap_cause) {
   if (!frame) {
     context_.counters.missed_refresh_count += has_displayed_frame_ ? 1 : 0;
     return;
@@ -26,20 +26,25 @@ void PlayerRecorder::record_refresh(TimePoint display_time, const std::optional<
     finish_resumption(AttemptOutcome::completed, display_time);
   }
   ++context_.counters.frame_count;
-  context_.history.record_frame(player_index_, {.display_us = to_scenario_us(display_time),
-                                                .received_us = to_scenario_us(frame->receive_time),
-                                                .pose_us = to_scenario_us(frame->pose_time),
-                                                .tick = frame->tick,
-                                                .state_tick = frame->state_tick,
-                                                .site_id = frame->site_id,
-                                                .stream_epoch = epoch_,
-                                                .input_sequence = frame->input_sequence + sequence_offset_,
-                                                .input_digest = frame->input_digest,
-                                                .decoded_us = to_scenario_us(decoded_time),
-                                                .view_error_deg = compute_view_error_deg(frame->pose, true_pose),
-                                                .gap_cause = gap_cause,
-                                                .is_verified = frame->integrity != FrameIntegrity::unchecked,
-                                                .is_corrupt = frame->integrity == FrameIntegrity::corrupt});
+  context_.history.record_frame(
+      player_index_,
+      {.display_us = to_scenario_us(display_time),
+       .received_us = to_scenario_us(frame->receive_time),
+       .pose_us = to_scenario_us(frame->pose_time),
+       .tick = frame->tick,
+       .state_tick = frame->state_tick,
+       .site_id = frame->site_id,
+       .stream_epoch = epoch_,
+       .input_sequence = frame->input_sequence + sequence_offset_,
+       .input_digest = frame->input_digest,
+       .decoded_us = to_scenario_us(decoded_time),
+       .view_error_deg = compute_view_error_deg(frame->pose, true_pose),
+       .gap_cause = gap_cause,
+       .is_verified = frame->integrity != FrameIntegrity::unchecked,
+       .is_corrupt = frame->integrity == FrameIntegrity::corrupt,
+       .displayed_view_error_deg =
+           reprojection ? std::optional(compute_view_error_deg(reprojection->pose, true_pose)) : std::nullopt,
+       .is_uncovered = reprojection && !reprojection->is_covered});
 }
 
 void PlayerRecorder::record_event(TimePoint now, const ClientEvent& event) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/client.h"
+#include "imaging/reprojection.h"
 #include "loadgen/player_context.h"
 
 namespace twinrender {
@@ -14,7 +15,8 @@ class PlayerRecorder {
 
   void record_input(TimePoint now, InputSequence sequence, InputKind kind, ByteView payload);
   /// true_pose is the head's at display_time. gap_cause is that of the gap that frame ends.
-  void record_refresh(TimePoint display_time, const std::optional<PresentedFrame>& frame, TimePoint decoded_time,
+  void record_refresh(TimePoint display_time, const std::optional<PresentedFrame>& frame,
+                      const std::optional<Reprojection>& reprojection, TimePoint decoded_time,
                       const ViewPose& true_pose, std::optional<FreezeCause> gap_cause);
   /// size is the UDP payload of a datagram from an edge.
   void count_datagram(std::size_t size) { received_byte_count_ += size; }

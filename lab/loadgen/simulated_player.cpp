@@ -213,6 +213,9 @@ void SimulatedPlayer::create_client() {
     client_ = std::make_unique<Client>(std::move(settings), options_.codec ? *options_.codec : *context_.codec,
                                        link_sender, client_random_);
   }
+  if (context_.scenario.reprojection) {
+    client_->enable_reprojection(*context_.scenario.reprojection);
+  }
   client_->set_overlap_observer(options_.overlap_observer);
   client_->set_pose(client_time_, head_.get_pose(client_time_));
   if (position) {
@@ -238,7 +241,8 @@ void SimulatedPlayer::present_frame() {
       gap_evidence_.record_missed_refresh(client_time_, client_->get_pose_lead(),
                                           start_time_ + link_.get_impairment_time());
     }
-    recorder_.record_refresh(display_time_, frame, decoded_time, head_.get_pose(display_time_),
+    recorder_.record_refresh(display_time_, frame, client_->get_reprojection(client_time_, display_time_), decoded_time,
+                             head_.get_pose(display_time_),
                              frame ? gap_evidence_.finish_gap(client_->get_freeze().cause) : std::nullopt);
   }
   display_time_ = advance_on_grid(display_time_, options_.refresh_interval, client_time_ + options_.latch_time);

@@ -41,6 +41,7 @@ void add_edge_totals(const EdgeStatus& status, std::map<std::string, std::uint64
   const EdgeStatistics& statistics = status.statistics;
   totals["edge_count"] += 1;
   totals["rendered_frame_count"] += statistics.rendered_frame_count;
+  totals["second_frame_count"] += statistics.second_frame_count;
   totals["retransmitted_frame_count"] += statistics.retransmitted_frame_count;
   totals["sent_byte_count"] += statistics.sent_byte_count;
   totals["rejected_datagram_count"] += statistics.rejected_datagram_count;

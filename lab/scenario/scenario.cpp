@@ -93,7 +93,9 @@ Fault read_fault(TomlReader& reader, const Scenario& scenario, const IdentifierI
   return fault;
 }
 
-void read_client_tuning(TomlReader& reader, ClientTuning& tuning) {
+void read_client_settings(TomlReader& reader, Scenario& scenario) {
+  ClientTuning& tuning = scenario.client;
+  scenario.reprojection = reader.find_enum<ViewProjection>("reprojection", view_projection_names);
   const auto read_threshold = [&](std::string_view key, float& threshold, double minimum, double maximum) {
     threshold = static_cast<float>(reader.find_real(key, minimum, maximum).value_or(threshold));
   };
@@ -133,7 +135,7 @@ void read_settings(TomlReader& reader, Scenario& scenario) {
   scenario.logic_voters =
       reader.find_integer("logic_voters", 1, logic_voter_count_max).value_or(default_logic_voter_count);
   scenario.logic_learners = reader.find_integer("logic_learners", 0, logic_learner_count_max).value_or(0);
-  reader.read_table("client", [&](TomlReader& client) { read_client_tuning(client, scenario.client); });
+  reader.read_table("client", [&](TomlReader& client) { read_client_settings(client, scenario); });
   reader.read_table("edge", [&](TomlReader& edge) {
     read_video_keys(edge, scenario);
     scenario.is_admission_enabled = edge.find_boolean("admission").value_or(true);

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "client/api/client_settings.h"
+#include "imaging/reprojection.h"
 #include "protocol/site.h"
 #include "scenario/traces.h"
 #include "twinrender/stream_codec.h"
@@ -198,6 +199,8 @@ struct Scenario {
 
   /// The optional [client] table.
   ClientTuning client;
+  /// Set if the devices reproject, as an application with a compositor does.
+  std::optional<ViewProjection> reprojection;
   /// The optional [edge] table. See EdgeSettings.
   std::string codec_name;
   std::uint32_t bitrate_kbit_per_s = EncoderControl{}.bitrate_kbit_per_s;

@@ -54,6 +54,9 @@ void SimulatedEdge::set_throwing_call(std::optional<GameCall> call) {
 
 void SimulatedEdge::handle_game_call(GameCall call) {
   advance_cost_sum_ += call == GameCall::advance ? advance_cost_ : Duration{};
+  if (call == GameCall::render && game_->get_profile().has_inline_renderers) {
+    send_delay_ += slow_render_time_;
+  }
   // node_ is null during the start-up check of the renderer's settings.
   if (call == throwing_call_ && node_) {
     get_context().trace.count_event("renderer exceptions");
@@ -144,8 +147,8 @@ void SimulatedEdge::run_worker(std::size_t worker_index, TimePoint now) {
   send_count_ = 0;
   // A pooled renderer's frame takes the worker's time when it is complete.
   const bool is_inline = game_->get_profile().has_inline_renderers;
-  encoding_time_ = is_inline ? Duration{} : render_time;
-  send_delay_ = is_inline && render_time > batch_duration_max ? render_time : Duration{};
+  slow_render_time_ = is_inline && render_time > batch_duration_max ? render_time : Duration{};
+  encoding_time_ = render_time - slow_render_time_;
   const std::size_t frame_count = node_->poll_worker(worker_index, now, batch_size);
   send_delay_ = render_time > batch_duration_max ? render_time : Duration{};
   const bool has_completion = frame_count < batch_size && node_->send_completed_frame(worker_index, now);

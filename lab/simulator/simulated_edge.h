@@ -82,7 +82,7 @@ class SimulatedEdge final : public SimulatedServer, private DatagramSender, priv
   [[nodiscard]] HostSample take_sample() const override { return host_.get_sample(get_context().scheduler.get_time()); }
   [[nodiscard]] Duration read_cpu_time() const override { return take_sample().cpu_time; }
   [[nodiscard]] TimePoint read_work_clock() const override {
-    return TimePoint(advance_cost_sum_ + encoding_time_ * static_cast<std::int64_t>(send_count_));
+    return TimePoint(advance_cost_sum_ + send_delay_ + encoding_time_ * static_cast<std::int64_t>(send_count_));
   }
   [[nodiscard]] std::uint64_t measure_send_queue(std::size_t /*worker_index*/) override {
     return take_sample().queued_byte_count / workers_.size();
@@ -110,6 +110,7 @@ class SimulatedEdge final : public SimulatedServer, private DatagramSender, priv
   Duration advance_cost_sum_{};
   std::size_t send_count_ = 0;
   Duration send_delay_{};
+  Duration slow_render_time_{};  ///< Of an inline frame that leaves when it is finished, or else 0.
   Duration encoding_time_{};
   bool is_feed_throttled_ = false;
   DatagramHandler datagram_handler_;

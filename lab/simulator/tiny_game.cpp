@@ -86,7 +86,9 @@ class TinyRenderer final : public Renderer {
   }
 
   void render(const Scene& scene, MutableByteView frame) override {
-    advance(scene);
+    if (!scene.is_second_rendering) {
+      advance(scene);
+    }
     std::ranges::fill(frame, 128);
     for (std::size_t index = 0; index < frame_format.get_luma_size(); ++index) {
       frame[index] = static_cast<std::uint8_t>(48 + index + exposure_ / exposure_unit);

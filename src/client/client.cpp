@@ -105,6 +105,7 @@ class Client::Implementation {
   std::optional<SynchronousDecoderFactory> own_decoders;
   ClientContext context;
   bool is_video_work_deferred = false;
+  std::optional<ViewProjection> projection;  ///< Set if reprojection is enabled.
   TimePoint deadline;
   std::uint64_t rejected_datagram_count = 0;
   std::array<std::optional<StreamRoute>, 4> recent_routes;  ///< Of the latest streams.
@@ -170,6 +171,14 @@ void Client::set_refresh_interval(Duration refresh_interval) {
 
 void Client::set_latency_budget(Duration latency_budget) {
   implementation_->context.settings.tuning.latency_budget = latency_budget;
+}
+
+bool Client::set_decoder_count_max(int count) {
+  if (implementation_->context.selector.has_position()) {
+    return false;
+  }
+  implementation_->context.decoders.set_decoder_count_max(count);
+  return true;
 }
 
 bool Client::set_credentials(const SessionCredentials& credentials) {
@@ -260,6 +269,25 @@ std::optional<PresentedFrame> Client::get_frame(TimePoint now, TimePoint display
   return frame;
 }
 
+void Client::enable_reprojection(ViewProjection projection) {
+  implementation_->projection = projection;
+  implementation_->requester.get_poses().enable_default_margin();
+}
+
+bool Client::is_reprojection_enabled() const {
+  return implementation_->projection.has_value();
+}
+
+std::optional<Reprojection> Client::get_reprojection(TimePoint now, TimePoint display_time) const {
+  Implementation& client = *implementation_;
+  const std::optional<ViewPose>& rendered_pose = client.presenter.get_displayed_pose();
+  if (!client.projection || !rendered_pose) {
+    return std::nullopt;
+  }
+  return compute_reprojection(*client.projection, client.context.settings.frame_format, *rendered_pose,
+                              client.requester.get_poses().predict_pose(now, display_time));
+}
+
 void Client::set_gate_thresholds(const SimilarityThresholds& lossless, const SignatureThresholds& lossy) {
   implementation_->context.settings.tuning.thresholds = lossless;
   implementation_->context.settings.tuning.signature_thresholds = lossy;
@@ -291,9 +319,8 @@ void Client::record_video_work_time(VideoStep step, Duration duration) {
 
 bool Client::handle_decoder_report(TimePoint now, DecoderId decoder_id, const DecoderReport& report) {
   for (Stream* stream : implementation_->attempts.get_streams()) {
-    DecodeQueue* queue = stream != nullptr ? stream->get_decode_queue().get() : nullptr;
-    if (queue != nullptr && queue->has_decoder() && queue->get_decoder_id() == decoder_id &&
-        !implementation_->attempts.is_closed()) {
+    DecodeQueue* queue = stream != nullptr ? stream->find_queue(decoder_id) : nullptr;
+    if (queue != nullptr && !implementation_->attempts.is_closed()) {
       const auto [is_accepted, latency] = queue->handle_report(now, report);
       if (latency) {
         implementation_->context.playout.record_decode_latency(*latency);

@@ -7,6 +7,7 @@
 #include "client/api/client_settings.h"
 #include "client/api/unlocked_runner.h"
 #include "client/transport/flow_monitor.h"
+#include "imaging/reprojection.h"
 #include "protocol/environment.h"
 #include "twinrender/game.h"
 
@@ -27,7 +28,7 @@ class Client {
   void set_pose(TimePoint sample_time, const ViewPose& pose);
   /// Without prediction, frames are rendered with the latest sample.
   void set_pose_prediction(bool is_enabled);
-  /// See ViewMargin::set_rate().
+  /// See PoseTracker.
   void set_view_margin(double degrees_per_s);
   /// Returns the time from the choice of a frame's pose to its display, or 0 before the first request.
   [[nodiscard]] Duration get_pose_lead() const;
@@ -36,6 +37,8 @@ class Client {
   void set_gate_thresholds(const SimilarityThresholds& lossless, const SignatureThresholds& lossy);
   /// See ClientTuning::latency_budget.
   void set_latency_budget(Duration latency_budget);
+  /// See DecoderFactory. Returns false after the first set_position(), since decoders may then exist.
+  bool set_decoder_count_max(int count);
   /// Replaces credentials that are about to expire. Returns false if they name another session.
   bool set_credentials(const SessionCredentials& credentials);
 
@@ -54,6 +57,13 @@ class Client {
   /// frame for that refresh, copied to pixels, or nothing if the previous image stays. pixels has
   /// FrameFormat::get_frame_size() bytes, or none if the decoders have surfaces.
   [[nodiscard]] std::optional<PresentedFrame> get_frame(TimePoint now, TimePoint display_time, MutableByteView pixels);
+
+  /// Widens the frames' field of view by a default margin, and enables get_reprojection().
+  void enable_reprojection(ViewProjection projection);
+  [[nodiscard]] bool is_reprojection_enabled() const;
+  /// Returns how to display the last frame of get_frame() at display_time. Returns nothing before the first frame, and
+  /// unless is_reprojection_enabled().
+  [[nodiscard]] std::optional<Reprojection> get_reprojection(TimePoint now, TimePoint display_time) const;
 
   /// Decoding and the similarity gate's comparisons are the video work. handle_datagram() and get_frame() do it before
   /// they return, unless this has been called. The host then calls run_video_work() whenever has_video_work().

@@ -234,6 +234,7 @@ std::string EdgeMetrics::format_metrics(const EdgeStatus& status) const {
         "Players whose joins found this edge and its neighbors full within 3 s."},
        {"edge_rendered_frames_total", statistics.rendered_frame_count, "Frames rendered."},
        {"edge_predicted_frames_total", statistics.predicted_frame_count, "Frames rendered from an older state."},
+       {"edge_second_frames_total", statistics.second_frame_count, "Frames rendered again with a newer pose."},
        {"edge_retransmitted_frames_total", statistics.retransmitted_frame_count, "Frames sent again."},
        {"edge_sent_bytes_total", statistics.sent_byte_count, "Bytes sent to clients."},
        {"edge_rejected_datagrams_total", statistics.rejected_datagram_count,

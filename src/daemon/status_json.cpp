@@ -186,10 +186,10 @@ TWINRENDER_DEFINE_JSON(EdgeStatistics, state_tick, feed_lag, content_version, co
                        are_migrations_paused, instance_count, twin_count, incoming_overlap_count,
                        outgoing_overlap_count, stalled_session_count, capacity, capacity_limit, limited_instance_count,
                        blocked_worker_count, slow_cause, slow_score, slow_period_count, rendered_frame_count,
-                       predicted_frame_count, retransmitted_frame_count, sent_byte_count, rejected_datagram_count,
-                       rate_limited_input_count, renderer_failure_count, admitted_count, refused_count,
-                       refused_player_count, feed, ready_renderer_count, loading_renderer_count, overdue_renderer_count,
-                       renderer_memory_bytes)
+                       predicted_frame_count, second_frame_count, retransmitted_frame_count, sent_byte_count,
+                       rejected_datagram_count, rate_limited_input_count, renderer_failure_count, admitted_count,
+                       refused_count, refused_player_count, feed, ready_renderer_count, loading_renderer_count,
+                       overdue_renderer_count, renderer_memory_bytes)
 TWINRENDER_DEFINE_JSON(SessionToken, key_id, session_id, expiry_unix_s)
 TWINRENDER_DEFINE_JSON(RetiredTokenKey, id, token_expiry_max_unix_s)
 TWINRENDER_DEFINE_JSON(EdgeStatus, site, cluster_name, cluster_id, cpu_seconds, certificate_expiry_unix_s, utilization,

@@ -31,6 +31,12 @@ std::size_t count_parity_groups(std::size_t data_count) {
   return (data_count + parity_group_shard_count - 1) / parity_group_shard_count;
 }
 
+ByteView pad_payload(MutableByteView payload) {
+  const MutableByteView padded(payload.data(), get_shard_layout(payload.size(), shard_size_max).get_padded_size());
+  std::ranges::fill(padded.subspan(payload.size()), 0);
+  return padded;
+}
+
 }  // namespace
 
 Downlink::Downlink(const InstanceRecord& record, WorkerContext& context)
@@ -115,8 +121,7 @@ void Downlink::send_encoded_message(ByteView plaintext) {
 
 void Downlink::send_frame(TimePoint now, Tick tick, MutableByteView payload) {
   const ShardLayout layout = get_shard_layout(payload.size(), shard_size_max);
-  const MutableByteView padded_payload(payload.data(), layout.get_padded_size());
-  std::ranges::fill(padded_payload.subspan(payload.size()), 0);
+  const ByteView padded_payload = pad_payload(payload);
   const FrameShard header{.tick = tick, .payload_size = static_cast<std::uint32_t>(payload.size())};
   // The client sizes parity by earlier frames. With a larger frame, it would delay the next ones.
   const std::size_t spare_count =
@@ -128,6 +133,12 @@ void Downlink::send_frame(TimePoint now, Tick tick, MutableByteView payload) {
   retained.padded_payload.assign(padded_payload.begin(), padded_payload.end());
   retained.parity_count = parity_count;
   retained.first_send_time = retained.send_time = now;
+}
+
+void Downlink::send_second_frame(TimePoint now, Tick tick, MutableByteView payload) {
+  send_shards(now,
+              {.tick = tick, .payload_size = static_cast<std::uint32_t>(payload.size()), .is_second_rendering = true},
+              pad_payload(payload), 0);
 }
 
 void Downlink::handle_resend(TimePoint now, const ResendRequest& resend) {
@@ -180,7 +191,7 @@ void Downlink::send_shards(TimePoint now, FrameShard header, ByteView padded_pay
   const ShardLayout layout = get_shard_layout(header.payload_size, shard_size_max);
   header.send_time_ms = static_cast<std::uint16_t>(now.time_since_epoch() / 1ms);
   const bool is_paced = !pacer_.can_bypass(layout.data_count);
-  if (should_send_pairs_ && resend_count == 0 && layout.data_count + parity_count == 1) {
+  if (should_send_pairs_ && !header.is_second_rendering && resend_count == 0 && layout.data_count + parity_count == 1) {
     const FrameShard empty_shard{.tick = header.tick, .send_time_ms = header.send_time_ms};
     is_paced ? pacer_.push_shard(empty_shard) : send_message(empty_shard);
   }
@@ -233,9 +244,11 @@ void Downlink::send_paced_shards(TimePoint now) {
         burst[index + 1].data.size() != data.size()) {
       send_datagrams(address_, context_.plaintext.size() + stream_overhead_size);
     }
-    RetainedFrame& retained = retained_frames_[shard.tick % retained_frames_.size()];
-    // A request that crosses a frame during its transmission must not resend it.
-    retained.first_send_time = retained.send_time = std::max(now, pacer_.get_idle_time());
+    if (!shard.is_second_rendering) {
+      RetainedFrame& retained = retained_frames_[shard.tick % retained_frames_.size()];
+      // A request that crosses a frame during its transmission must not resend it.
+      retained.first_send_time = retained.send_time = std::max(now, pacer_.get_idle_time());
+    }
   }
   context_.has_paced_shards = context_.has_paced_shards || !pacer_.is_empty();
 }

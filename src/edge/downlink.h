@@ -34,6 +34,8 @@ class Downlink {
   void send_encoded_message(ByteView plaintext);
   /// Overwrites up to data_shard_count_max bytes after payload with padding.
   void send_frame(TimePoint now, Tick tick, MutableByteView payload);
+  /// The same for a second rendering, which has no parity and is not retained.
+  void send_second_frame(TimePoint now, Tick tick, MutableByteView payload);
   /// Resends the requested frames, except those that may have been in flight when the request was sent.
   void handle_resend(TimePoint now, const ResendRequest& resend);
   /// Sends the next burst of the shards that wait, if it is due.

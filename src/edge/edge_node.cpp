@@ -210,6 +210,7 @@ EdgeStatistics EdgeNode::get_statistics() const {
       .stalled_session_count = counts.stalled_session_count,
       .rendered_frame_count = workers_.sum_counters(&WorkerCounters::rendered_frames),
       .predicted_frame_count = workers_.sum_counters(&WorkerCounters::predicted_frames),
+      .second_frame_count = workers_.sum_counters(&WorkerCounters::second_frames),
       .retransmitted_frame_count = workers_.sum_counters(&WorkerCounters::retransmitted_frames),
       .sent_byte_count = workers_.sum_counters(&WorkerCounters::sent_bytes),
       .rejected_datagram_count = workers_.sum_counters(&WorkerCounters::rejected_datagrams),

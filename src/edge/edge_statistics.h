@@ -34,6 +34,7 @@ struct EdgeStatistics {
   std::uint64_t slow_period_count = 0;
   std::uint64_t rendered_frame_count = 0;
   std::uint64_t predicted_frame_count = 0;
+  std::uint64_t second_frame_count = 0;  ///< The second renderings among rendered_frame_count.
   std::uint64_t retransmitted_frame_count = 0;
   std::uint64_t sent_byte_count = 0;
   std::uint64_t rejected_datagram_count = 0;  ///< Malformed, unauthenticated or replayed.

@@ -23,6 +23,16 @@ void FrameEncoder::handle_update(const StreamUpdate& update) {
   handle_feedback(update.feedback);
 }
 
+void FrameEncoder::handle_second_request(const SecondRequest& request, const FrameEncoder& first_encoder) {
+  control_ = {first_encoder.control_.bitrate_kbit_per_s, request.unacknowledged_tick_count_max};
+  should_send_checksum_ = first_encoder.should_send_checksum_;
+  requested_tick_ = request.tick;
+  signature_percent_ = first_encoder.signature_percent_;
+  signed_tick_ = first_encoder.signed_tick_;
+  has_client_surfaces_ = first_encoder.has_client_surfaces_;
+  handle_feedback(request.feedback);
+}
+
 FrameNeeds FrameEncoder::get_frame_needs(Tick tick) const {
   const bool is_compared = has_signature(tick, signature_percent_) ||
                            (needs_blend_masks_ && tick <= signed_tick_ + transition_tick_count_max);
@@ -30,8 +40,8 @@ FrameNeeds FrameEncoder::get_frame_needs(Tick tick) const {
           .is_compared = is_compared};
 }
 
-MutableByteView FrameEncoder::encode_payload(FrameHeader header, const StreamStatus& status,
-                                             const RenderedFrame& frame) {
+MutableByteView FrameEncoder::encode_payload(TimePoint now, FrameHeader header, const RenderedFrame& frame,
+                                             StatusSource get_status) {
   const bool is_lossless = context_.codec->is_lossless();
   if (is_lossless && should_send_checksum_ && !frame.pixels.empty()) {
     header.pixel_checksum = compute_pixel_checksum(frame.pixels);
@@ -48,7 +58,7 @@ MutableByteView FrameEncoder::encode_payload(FrameHeader header, const StreamSta
   // On a clean link, one absent update is more likely late, and an older reference enlarges the frame.
   EncoderControl control = control_;
   if ((std::exchange(has_missed_update_, false) || header.tick > requested_tick_ + (is_loss_expected_ ? 0 : 1)) &&
-      !status.is_edge_late) {
+      !context_.is_late(now)) {
     control.unacknowledged_tick_count_max = 0;
   }
   // The prefix names the references, so it is written after the image, and ends where that starts.
@@ -63,7 +73,11 @@ MutableByteView FrameEncoder::encode_payload(FrameHeader header, const StreamSta
 
   Bytes& prefix = context_.plaintext;
   prefix.clear();
-  WireWriter{prefix}(header, status, signature);
+  if (header.is_second_rendering) {
+    WireWriter{prefix}(header, signature);
+  } else {
+    WireWriter{prefix}(header, get_status(), signature);
+  }
   check_invariant(prefix.size() <= prefix_size_max, "prefix_size={} exceeds prefix_size_max={}", prefix.size(),
                   prefix_size_max);
   const MutableByteView payload = buffer.subspan(prefix_size_max - prefix.size(), prefix.size() + encoded.size);

@@ -1,11 +1,16 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "edge/renderers/rendered_frame.h"
 #include "edge/worker_context.h"
 #include "protocol/prefetch.h"
 #include "protocol/stream_messages.h"
 
 namespace twinrender {
+
+/// Is called once the image is encoded, so that the status has the time at which the frame leaves.
+using StatusSource = absl::FunctionRef<StreamStatus()>;
 
 /// Turns one instance's rendered frames into payloads, as its client's updates direct.
 class FrameEncoder {
@@ -15,14 +20,16 @@ class FrameEncoder {
   void prefetch_encoder() const { prefetch_object(*encoder_); }
   void prefetch_reference() const { encoder_->prefetch(); }
   void handle_update(const StreamUpdate& update);
+  /// For the encoder of second renderings, which takes its other settings from first_encoder.
+  void handle_second_request(const SecondRequest& request, const FrameEncoder& first_encoder);
   void handle_feedback(const DecoderFeedback& feedback) { encoder_->handle_feedback(feedback); }
 
   /// Returns what the renderer must supply for the frame of tick.
   [[nodiscard]] FrameNeeds get_frame_needs(Tick tick) const;
   /// Returns the payload, which lies in WorkerContext::payload and is followed there by room for padding. Propagates
   /// the encoder's exceptions.
-  [[nodiscard]] MutableByteView encode_payload(FrameHeader header, const StreamStatus& status,
-                                               const RenderedFrame& frame);
+  [[nodiscard]] MutableByteView encode_payload(TimePoint now, FrameHeader header, const RenderedFrame& frame,
+                                               StatusSource get_status);
 
  private:
   WorkerContext& context_;

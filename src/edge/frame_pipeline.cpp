@@ -1,5 +1,6 @@
 #include "edge/frame_pipeline.h"
 
+#include "edge/frame_description.h"
 #include "edge/game_calls.h"
 
 namespace twinrender {
@@ -115,11 +116,7 @@ bool FramePipeline::try_submit_frame(TimePoint now, Tick tick, Duration wait_tim
   const PoseSample& pose = schedule_.get_pose();
   const Tick previous_state_tick = schedule_.get_recorded_state_tick();
   schedule_.record_frame(state->state_tick);
-  Scene scene{.tick = tick,
-              .state_tick = state->state_tick,
-              .pose = pose.pose,
-              .avatar = &session->avatar,
-              .content_version = state->version->get_content_version()};
+  Scene scene = create_scene(tick, *state, *session, pose.pose);
   if (!try_finish_replay(scene)) {
     return false;
   }
@@ -127,17 +124,28 @@ bool FramePipeline::try_submit_frame(TimePoint now, Tick tick, Duration wait_tim
   const std::uint64_t state_hash =
       state->version->collect_visible_entities(*session, visibility_cache_, context_.entities);
   scene.entities = context_.entities;
-  session->add_account(scene);
   if (count_missing_warmup_ticks() > 0) {
     renderer_->advance(scene);
     ++warmup_tick_count_;
     return false;
   }
-  FrameHeader header{tick, state->state_tick, state_hash, session->input_sequence, session->input_digest, pose};
-  header.is_session_resumed = session->incarnation_start.is_resumption();
+  FrameHeader header = create_header(scene, state_hash, *session, pose);
   header.edge_delay_ms = to_saturated_ms(wait_time);
+  second_rendering_.record_first_rendering(header);
   renderer_->submit_frame(now, scene, header, encoder_->get_frame_needs(tick));
   return true;
+}
+
+TickOutcome FramePipeline::run_second_rendering(TimePoint now, bool has_capacity) {
+  TickOutcome outcome = TickOutcome::omitted;
+  if (second_rendering_.take_request(now) && has_capacity && !record_.has_ended()) {
+    run_game_code(context_, record_, [&] {
+      if (second_rendering_.try_submit_frame(now, *renderer_, visibility_cache_)) {
+        outcome = renderer_->is_inline() ? TickOutcome::completed : TickOutcome::submitted;
+      }
+    });
+  }
+  return outcome;
 }
 
 bool FramePipeline::try_accept_tick() {
@@ -152,15 +160,20 @@ bool FramePipeline::try_accept_tick() {
 std::optional<CompletedFrame> FramePipeline::take_completed_frame(TimePoint now) {
   std::optional<CompletedFrame> frame = renderer_ ? renderer_->take_completed_frame(now) : std::nullopt;
   if (frame) {
-    const bool should_grant = ++frame_count_ > ungranted_frame_count || record_.role != StreamRole::twin;
+    frame_count_ += frame->header.is_second_rendering ? 0 : 1;
+    const bool should_grant = frame_count_ > ungranted_frame_count || record_.role != StreamRole::twin;
     frame->header.is_granted = should_grant && record_.try_grant();
   }
   return frame;
 }
 
-MutableByteView FramePipeline::encode_payload(const CompletedFrame& frame, const StreamStatus& status) {
-  const MutableByteView payload = encoder_->encode_payload(frame.header, status, frame.image);
+MutableByteView FramePipeline::encode_payload(TimePoint now, const CompletedFrame& frame, StatusSource get_status) {
   context_.counters.rendered_frames.add(1);
+  if (frame.header.is_second_rendering) {
+    context_.counters.second_frames.add(1);
+    return second_rendering_.get_encoder().encode_payload(now, frame.header, frame.image, get_status);
+  }
+  const MutableByteView payload = encoder_->encode_payload(now, frame.header, frame.image, get_status);
   context_.counters.predicted_frames.add(frame.header.state_tick < frame.header.tick ? 1 : 0);
   return payload;
 }

@@ -4,6 +4,7 @@
 #include "edge/frame_schedule.h"
 #include "edge/instance_record.h"
 #include "edge/renderers/instance_renderer.h"
+#include "edge/second_rendering.h"
 
 namespace twinrender {
 
@@ -25,20 +26,25 @@ class FramePipeline {
   /// Prefetches what run_tick() and encode_payload() read outside this object.
   void prefetch_frame_state() const;
 
-  /// These two propagate the encoder's exceptions.
+  /// These three propagate the encoder's exceptions.
   void handle_update(TimePoint now, const StreamUpdate& update);
   void handle_feedback(const DecoderFeedback& feedback) { encoder_->handle_feedback(feedback); }
+  void handle_second_request(TimePoint now, const SecondRequest& request) {
+    second_rendering_.handle_request(now, request, *encoder_);
+  }
   void add_repeated_request(const FrameRequest& request) { schedule_.add_repeated_request(request); }
   /// Has no effect after the renderer's first live scene.
   void handle_pose_history(const PoseHistory& history);
 
   /// Passes the pending tick to the renderer if it is due. wait_time is how long it has been due.
   [[nodiscard]] TickOutcome run_tick(TimePoint now, Duration wait_time);
+  /// Ends the pending SecondRequest. It is omitted without has_capacity.
+  [[nodiscard]] TickOutcome run_second_rendering(TimePoint now, bool has_capacity);
   /// Returns the oldest completed frame. Its image is valid until the worker's next run_tick(). Throws the
   /// renderer's failure.
   [[nodiscard]] std::optional<CompletedFrame> take_completed_frame(TimePoint now);
   /// See FrameEncoder::encode_payload().
-  [[nodiscard]] MutableByteView encode_payload(const CompletedFrame& frame, const StreamStatus& status);
+  [[nodiscard]] MutableByteView encode_payload(TimePoint now, const CompletedFrame& frame, StatusSource get_status);
   /// Replays further past poses within the worker's ReplayBudget.
   void continue_replay();
   /// Requires that the instance has ended.
@@ -88,6 +94,7 @@ class FramePipeline {
   std::uint64_t frame_count_ = 0;
   Tick renderer_tick_ = 0;  ///< Of the renderer's latest live scene, or 0.
   FrameSchedule schedule_;
+  SecondRendering second_rendering_{record_, context_};
 };
 
 }  // namespace twinrender

@@ -94,6 +94,7 @@ bool RenderInstance::handle_message(TimePoint now, UplinkMessage& message) {
                  [&](AttemptSummary& summary) { report_attempt(now, std::move(summary)); },
                  [&](const Freeze& freeze) { report_freeze(now, freeze); },
                  [&](const FrameFeedback& feedback) { pipeline_.handle_feedback(feedback); },
+                 [&](const SecondRequest& request) { pipeline_.handle_second_request(now, request); },
              },
              message);
   return is_valid;
@@ -202,22 +203,44 @@ void RenderInstance::report_attempt(TimePoint now, AttemptSummary summary) {
 }
 
 bool RenderInstance::run_tick(TimePoint now, Duration wait_time) {
+  const TimePoint start_time = context_.host->read_work_clock();
   const TickOutcome outcome = pipeline_.run_tick(now, wait_time);
   if (outcome == TickOutcome::no_frame) {
     send_status(now);
   } else if (outcome == TickOutcome::completed) {
-    send_completed_frame(now);
+    send_completed_frame(now, start_time);
   }
   return outcome != TickOutcome::omitted;
 }
 
-bool RenderInstance::send_completed_frame(TimePoint now) {
+bool RenderInstance::run_second_rendering(TimePoint now, bool has_capacity) {
+  const TimePoint start_time = context_.host->read_work_clock();
+  const TickOutcome outcome = pipeline_.run_second_rendering(now, has_capacity && !downlink_.has_backlog());
+  if (outcome == TickOutcome::completed) {
+    send_completed_frame(now, start_time);
+  }
+  return outcome != TickOutcome::omitted;
+}
+
+bool RenderInstance::send_completed_frame(TimePoint now, TimePoint start_time) {
   bool has_sent = false;
   run_game_code(context_, *record_, [&] {
     const std::optional<CompletedFrame> frame = pipeline_.take_completed_frame(now);
-    if (frame && !record_->has_renderer_failed) {
-      downlink_.send_frame(now, frame->header.tick, pipeline_.encode_payload(*frame, get_status(now)));
-      has_sent = true;
+    has_sent = frame && !record_->has_renderer_failed;
+    if (!has_sent) {
+      return;
+    }
+    // The client must not take the worker's time for a delay of its path.
+    const auto get_work_time = [&] { return context_.host->read_work_clock() - start_time; };
+    const MutableByteView payload = pipeline_.encode_payload(now, *frame, [&] {
+      const Duration work_time = get_work_time();
+      work_time_ms_ = work_times_.add_sample(work_time);
+      return get_status(now + work_time);
+    });
+    if (frame->header.is_second_rendering) {
+      downlink_.send_second_frame(now + get_work_time(), frame->header.tick, payload);
+    } else {
+      downlink_.send_frame(now + get_work_time(), frame->header.tick, payload);
     }
   });
   return has_sent;
@@ -242,7 +265,9 @@ StreamStatus RenderInstance::get_status(TimePoint now) const {
                       .lateness_ms = view.lateness_ms,
                       .phase = pipeline_.get_phase(),
                       .ready_delay_ms = pipeline_.get_ready_delay_ms(),
-                      .render_latency_ms = record_->render_latency_ms};
+                      .render_latency_ms = to_saturated_ms((record_->render_latency_ms + work_time_ms_) * 1ms),
+                      .has_second_rendering =
+                          context_.game.get_profile().has_second_rendering && context_.has_room_for_second_renderings};
   const SessionView* session = find_attached_session();
   if (session != nullptr && session->input_sequence > confirmed_sequence_) {
     const std::span<const Tick> retained(session->unconfirmed_ticks);

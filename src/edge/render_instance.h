@@ -23,8 +23,10 @@ class RenderInstance {
   /// Starts the pending frame if it is due. For a tick that has no frame it sends the status alone.
   /// wait_time is how long the frame has been due. Returns false if the tick is omitted.
   bool run_tick(TimePoint now, Duration wait_time);
+  /// Starts the pending second rendering, or drops it without has_capacity. Returns whether it has started.
+  bool run_second_rendering(TimePoint now, bool has_capacity);
   /// Returns false if the renderer has completed no further frame.
-  bool send_completed_frame(TimePoint now);
+  bool send_completed_frame(TimePoint now) { return send_completed_frame(now, context_.host->read_work_clock()); }
   void send_status(TimePoint now) { downlink_.send_message(get_status(now)); }
   void send_paced_shards(TimePoint now) { downlink_.send_paced_shards(now); }
   /// Replays further past poses within the worker's ReplayBudget.
@@ -38,6 +40,8 @@ class RenderInstance {
  private:
   /// Returns the session if the latest version shows this instance as attached.
   [[nodiscard]] const SessionView* find_attached_session() const;
+  /// start_time is the work clock at now.
+  bool send_completed_frame(TimePoint now, TimePoint start_time);
   bool handle_message(TimePoint now, UplinkMessage& message);
   bool handle_update(TimePoint now, const StreamUpdate& update);
   bool handle_resend(TimePoint now, const ResendRequest& resend);
@@ -68,6 +72,10 @@ class RenderInstance {
   TimePoint report_time_ = distant_past;
   /// The reported freezes, end to end, last until then.
   TimePoint freeze_end_time_ = distant_past;
+
+  /// The worker's own time for a frame: its encoding, and an inline renderer's call.
+  LatencyMeter work_times_{0};
+  std::uint8_t work_time_ms_ = 0;
 
   bool has_pose_history_ = false;
   FramePipeline pipeline_;

@@ -150,6 +150,24 @@ std::size_t RenderWorker::run_due_frames(TimePoint now, std::span<const DueFrame
   return batch.size();
 }
 
+std::size_t RenderWorker::run_second_renderings(TimePoint now, std::size_t count_max, const RenderLimits& limits) {
+  idle_time_.record_busy_time(now, Duration(context_.counters.busy_ns.get_value()));
+  const bool has_capacity = idle_time_.has_idle_time() && context_.has_spare_capacity(now);
+  context_.has_room_for_second_renderings = has_capacity;
+  std::deque<RoutingId>& requests = context_.second_requests;
+  std::size_t count = 0;
+  // A request that waits for a frame buffer returns to the end.
+  for (std::size_t remaining_count = requests.size(); remaining_count > 0 && count < count_max; --remaining_count) {
+    const auto entry = indexes_.find(requests.front());
+    requests.pop_front();
+    if (entry != indexes_.end()) {
+      count +=
+          instances_[entry->second]->run_second_rendering(now, has_capacity && count < limits.frame_count_max) ? 1 : 0;
+    }
+  }
+  return count;
+}
+
 void RenderWorker::take_completions() {
   std::ranges::copy(context_.completions.take_all(), std::back_inserter(completions_));
 }
@@ -190,6 +208,8 @@ std::size_t RenderWorker::poll(TimePoint now, std::size_t frame_count_max, Rende
     for (const std::unique_ptr<RenderInstance>& instance : instances_) {
       instance->send_paced_shards(now);
     }
+    // This passes them to the kernel. They would otherwise leave after the next frame, in one burst with its shards.
+    std::ignore = limits.measure_send_queue();
   }
 
   std::size_t frame_count = 0;
@@ -210,6 +230,7 @@ std::size_t RenderWorker::poll(TimePoint now, std::size_t frame_count_max, Rende
     std::ranges::for_each(instances_, &RenderInstance::continue_replay);
   }
   queue_.send_keepalives(now, [&](std::size_t index) { instances_[index]->send_status(now); });
+  frame_count += run_second_renderings(now, frame_count_max - frame_count, limits);
   context_.counters.run_ticks.add(frame_count);
   return frame_count;
 }

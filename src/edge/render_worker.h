@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "edge/frame_queue.h"
+#include "edge/idle_time_budget.h"
 #include "edge/render_instance.h"
 #include "edge/send_queue_limit.h"
 #include "edge/stalls/long_path_detector.h"
@@ -45,6 +46,8 @@ class RenderWorker {
   void remove_instance(std::size_t index);
   /// Runs a prefix of frames within limits, and returns its size.
   std::size_t run_due_frames(TimePoint now, std::span<const DueFrame> frames, const RenderLimits& limits);
+  /// Runs pending second renderings within limits, and drops them without spare capacity. Returns how many have run.
+  std::size_t run_second_renderings(TimePoint now, std::size_t count_max, const RenderLimits& limits);
   [[nodiscard]] bool check_send_queue(TimePoint now, const RenderLimits& limits);
 
   WorkerContext context_;
@@ -57,6 +60,7 @@ class RenderWorker {
   std::map<SecretKey, std::size_t> mask_key_counts_;
   std::deque<RoutingId> completions_;  ///< Taken from WorkerContext::completions.
   SendQueueLimit send_queue_limit_;
+  IdleTimeBudget idle_time_;
   TimePoint pacing_time_ = distant_past;  ///< When RenderLimits::frame_count_max last held back a frame.
   TimePoint update_time_ = distant_past;
   LongPathDetector long_paths_;

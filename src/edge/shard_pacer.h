@@ -44,6 +44,9 @@ class ShardPacer {
     const ByteView data = std::exchange(shard.data, {});
     shards_.insert(std::ranges::upper_bound(shards_, shard.tick, {}, get_tick), {shard, {data.begin(), data.end()}});
     queued_size_ += data.size() + packet_overhead_size;
+    pushed_size_ =
+        (std::exchange(pushed_tick_, shard.tick) == shard.tick ? pushed_size_ : 0) + data.size() + packet_overhead_size;
+    frame_size_max_ = std::max(frame_size_max_, pushed_size_);
     const Duration drain_time = kbit_per_s_ == 0 ? tick_period * 3 / 4 : wait_time_max;
     drain_bytes_per_s_ = std::max(drain_bytes_per_s_, static_cast<double>(queued_size_) / to_seconds(drain_time));
   }
@@ -60,9 +63,11 @@ class ShardPacer {
     // A worker that encodes large frames polls about once per tick, and must still reach the rate.
     burst_time_ = std::max(burst_time_, now - (has_waiting_shards_ ? tick_period : poll_interval_ / 2));
     const TimePoint end_time = now + poll_interval_ / 2;
+    const double remaining_size_min = static_cast<double>(queued_size_) - get_burst_size_max(now);
     auto end = shards_.begin();
-    for (; end != shards_.end() &&
-           (burst_time_ <= end_time || std::cmp_less(end - shards_.begin(), paced_burst_shard_count));
+    for (;
+         end != shards_.end() && ((burst_time_ <= end_time && static_cast<double>(queued_size_) > remaining_size_min) ||
+                                  std::cmp_less(end - shards_.begin(), paced_burst_shard_count));
          ++end) {
       const std::size_t size = end->data.size() + packet_overhead_size;
       queued_size_ -= size;
@@ -71,6 +76,8 @@ class ShardPacer {
     std::vector<QueuedShard> burst(std::make_move_iterator(shards_.begin()), std::make_move_iterator(end));
     shards_.erase(shards_.begin(), end);
     drain_bytes_per_s_ = shards_.empty() ? 0 : drain_bytes_per_s_;
+    frame_size_max_ = shards_.empty() ? 0 : frame_size_max_;
+    backlog_burst_time_ = shards_.empty() ? std::nullopt : std::optional(now);
     has_waiting_shards_ = kbit_per_s_ > 0 && !shards_.empty();
     return burst;
   }
@@ -83,11 +90,28 @@ class ShardPacer {
 
   static Tick get_tick(const QueuedShard& shard) { return shard.header.tick; }
 
+  /// A backlog or a busy worker raises the rate's allowance beyond a whole frame. A burst needs no more than keeps up
+  /// with one frame per tick, plus half a poll interval's worth to catch up.
+  [[nodiscard]] double get_burst_size_max(TimePoint now) const {
+    const Duration elapsed_time =
+        backlog_burst_time_ ? std::max(now - *backlog_burst_time_, Duration{}) : poll_interval_;
+    const double poll_ratio = std::min(to_seconds(elapsed_time) / to_seconds(poll_interval_), 1.0);
+    const double tick_count =
+        (to_seconds(elapsed_time) + poll_ratio * to_seconds(poll_interval_) / 2) * ticks_per_second;
+    return std::max(poll_ratio * unlimited_burst_shard_count * datagram_size_max,
+                    tick_count * static_cast<double>(frame_size_max_));
+  }
+
   Duration poll_interval_;
   std::uint32_t kbit_per_s_ = 0;
   std::vector<QueuedShard> shards_;
   std::size_t queued_size_ = 0;
-  bool has_waiting_shards_ = false;  ///< The rate held some back from the last burst.
+  /// The tick of the last pushed shard, and the size of its consecutive ones.
+  Tick pushed_tick_ = 0;
+  std::size_t pushed_size_ = 0;
+  std::size_t frame_size_max_ = 0;               ///< The largest pushed_size_ since the queue was empty.
+  std::optional<TimePoint> backlog_burst_time_;  ///< Of the last burst, unless it has emptied the queue.
+  bool has_waiting_shards_ = false;              ///< The rate held some back from the last burst.
   /// The rate that drains the largest backlog since the queue was empty in time.
   double drain_bytes_per_s_ = 0;
   /// When the link has carried the shards that were taken.

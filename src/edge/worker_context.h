@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <mutex>
 #include <utility>
 
@@ -81,6 +82,7 @@ class Counter {
 struct WorkerCounters {
   Counter busy_ns;
   Counter rendered_frames;
+  Counter second_frames;  ///< Second renderings. They also count in rendered_frames and run_ticks.
   Counter run_ticks;
   /// Ticks that were skipped or missed their refresh because they had waited for the worker. run_ticks omits the
   /// skipped.
@@ -100,6 +102,10 @@ struct WorkerCounters {
 struct WorkerContext {
   /// See StreamStatus::is_edge_late.
   [[nodiscard]] bool is_late(TimePoint now) const { return now < lateness_end_time; }
+  /// True if neither the edge's CPU nor its link has shown a limit, so the worker may start optional work.
+  [[nodiscard]] bool has_spare_capacity(TimePoint now) const {
+    return !is_late(now) && !view->is_parity_disabled && get_send_queue_time(now) == Duration{};
+  }
   /// Returns about how long recent datagrams have waited in the kernel. See SendQueueLimit.
   [[nodiscard]] Duration get_send_queue_time(TimePoint now) const {
     return now - 3 * tick_period < link_wait_end_time ? 2 * poll_interval : Duration{};
@@ -120,6 +126,9 @@ struct WorkerContext {
   WorkerCounters counters;
   /// Names the instance of each frame that a pooled renderer has completed. Any thread may push.
   Mailbox<RoutingId> completions{std::numeric_limits<std::size_t>::max()};
+  /// Names the instances that have a pending SecondRequest, oldest first.
+  std::deque<RoutingId> second_requests;
+  bool has_room_for_second_renderings = false;  ///< As of the last poll.
   /// A Downlink may have shards that wait for their burst.
   bool has_paced_shards = false;
   EncodingPacer encoding_pacer{poll_interval};

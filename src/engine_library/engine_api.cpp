@@ -47,8 +47,9 @@ twinrender_request convert_request(const twinrender_engine& engine, const Engine
       .avatar = avatar,
       .entities = avatar + 1,
       .entity_count = message.entity_count,
-      .frame = message.type == TWINRENDER_REQUEST_RENDER ? engine.memory + header.get_frame_offset(message.buffer_index)
-                                                         : nullptr,
+      .frame = message.type == TWINRENDER_REQUEST_RENDER || message.type == TWINRENDER_REQUEST_RENDER_AGAIN
+                   ? engine.memory + header.get_frame_offset(message.buffer_index)
+                   : nullptr,
       .cosmetic_mask = message.has_mask != 0 ? engine.memory + header.get_mask_offset(message.buffer_index) : nullptr,
       .content_version = static_cast<std::uint32_t>(message.content_version),
       .account_id = message.account_id,

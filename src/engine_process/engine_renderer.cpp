@@ -62,7 +62,8 @@ class EngineRenderer final : public AsyncRenderer {
     if (request.frame.empty()) {
       throw std::invalid_argument("an engine process returns pixels, but the codec has asked for a surface");
     }
-    send_scene(TWINRENDER_REQUEST_RENDER, request);
+    send_scene(request.scene.is_second_rendering ? TWINRENDER_REQUEST_RENDER_AGAIN : TWINRENDER_REQUEST_RENDER,
+               request);
   }
 
   [[nodiscard]] bool reset_for_reuse() override {

@@ -199,6 +199,21 @@ struct ResendRequest {
   static constexpr std::size_t fixed_field_count = 4;
 };
 
+/// Asks for a tick that the instance has already rendered, with the same state and a newer pose. A stream's second
+/// renderings have their own reference chain, and are never retransmitted. The edge may drop any of them.
+struct SecondRequest {
+  Tick tick = 0;
+  PoseSample pose;
+  FrameFeedback feedback;  ///< Of the second renderings.
+  /// See EncoderControl.
+  std::uint8_t unacknowledged_tick_count_max = 0;
+
+  static void visit_fields(auto& self, auto& visit) {
+    visit(Compact(self.tick), self.pose, self.feedback, self.unacknowledged_tick_count_max);
+  }
+  static constexpr std::size_t fixed_field_count = 4;
+};
+
 struct StreamRelease {
   bool should_close_session = false;
 
@@ -213,7 +228,7 @@ struct PathChallenge {
 };
 
 using UplinkMessage = std::variant<StreamUpdate, InputBatch, PoseHistory, ResendRequest, StreamRelease, PathChallenge,
-                                   AttemptSummary, FrameFeedback, Freeze, InputRange, FinalInputs>;
+                                   AttemptSummary, FrameFeedback, Freeze, InputRange, FinalInputs, SecondRequest>;
 template <>
 inline constexpr Encoding message_encoding<UplinkMessage> = Encoding::tagged;
 
@@ -256,9 +271,10 @@ struct StreamStatus {
   StreamPhase phase{};
   /// While is_preparing(), the expected time until the first frame, or 0 if the edge has no estimate.
   std::uint32_t ready_delay_ms = 0;
-  /// The typical time from a frame's start to its sending, which echoed_time omits. It is 0 for an inline renderer,
-  /// whose time echoed_time includes.
+  /// The typical time from a frame's start to its sending, which is no part of the round trip.
   std::uint8_t render_latency_ms = 0;
+  /// The game supports a SecondRequest, and the worker has spare capacity for it.
+  bool has_second_rendering = false;
 
   [[nodiscard]] bool is_preparing() const { return phase == StreamPhase::loading || phase == StreamPhase::warming_up; }
 
@@ -268,7 +284,7 @@ struct StreamStatus {
           self.should_leave, Compact(self.first_acknowledged_sequence), self.acknowledged_ticks,
           Compact(self.bitrate_max_kbit_per_s), self.is_edge_late, self.should_evacuate, self.frame_rate_max,
           self.has_send_backlog, self.are_paths_long, Compact(self.lateness_ms), self.phase,
-          Compact(self.ready_delay_ms), self.render_latency_ms);
+          Compact(self.ready_delay_ms), self.render_latency_ms, self.has_second_rendering);
   }
   static constexpr std::size_t fixed_field_count = 20;
 };
@@ -293,10 +309,11 @@ struct FrameHeader {
   bool is_session_resumed = false;  ///< See IncarnationStart.
   /// How long the frame, or the ticks that were skipped just before it, waited for a busy or stalled worker.
   std::uint8_t edge_delay_ms = 0;
+  bool is_second_rendering = false;
 
   [[nodiscard]] FrameLink get_link() const { return {tick, previous_tick, reference_tick, slot_index}; }
 
-  /// Omits tick, which a reader takes from the frame's shards beforehand.
+  /// Omits tick and is_second_rendering, which a reader takes from the frame's shards beforehand.
   static void visit_fields(auto& self, auto& visit) {
     visit(CompactBefore(self.state_tick, self.tick), self.state_hash, Compact(self.input_sequence), self.input_digest,
           self.pose, self.is_granted, CompactBefore(self.previous_tick, self.tick),
@@ -309,7 +326,7 @@ template <>
 inline constexpr Encoding message_encoding<FrameHeader> = Encoding::delimited;
 
 /// A frame's payload is a FrameHeader, a StreamStatus, a signature and the encoded image. The signature is empty unless
-/// the client has asked for it. The payload travels as erasure-coded shards.
+/// the client has asked for it, and a second rendering has no status. The payload travels as erasure-coded shards.
 struct FrameShard {
   Tick tick = 0;
   std::uint32_t payload_size = 0;
@@ -318,10 +335,11 @@ struct FrameShard {
   ByteView data;
   std::uint16_t send_time_ms = 0;  ///< The low bits of the edge's clock.
   std::uint8_t block_index = 0;    ///< See get_shard_block().
+  bool is_second_rendering = false;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(Compact(self.tick), Compact(self.payload_size), self.index, self.shard_count, self.data, self.send_time_ms,
-          self.block_index);
+          self.block_index, self.is_second_rendering);
   }
   static constexpr std::size_t fixed_field_count = 7;
 };

@@ -51,7 +51,9 @@ class AsyncDecoderFactory final : public DecoderFactory {
              .is_lossless = callbacks.is_lossless,
              .has_surfaces = callbacks.release_surface != nullptr,
              .frame_count_max = callbacks.frame_count_max != 0 ? callbacks.frame_count_max : default_frame_count_max}),
-        callbacks_(callbacks) {}
+        callbacks_(callbacks) {
+    set_decoder_count_max(decoder_count_min);
+  }
 
   std::shared_ptr<Decoder> create_decoder() override {
     return std::make_shared<AsyncDecoder>(++last_decoder_id_, callbacks_, deferred_calls_);

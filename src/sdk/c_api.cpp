@@ -12,17 +12,9 @@ static_assert(TWINRENDER_PAYLOAD_SIZE_MAX == input_payload_size_max && TWINRENDE
 constexpr double refresh_rate_min_hz = 10;
 constexpr double refresh_rate_max_hz = 1000;
 constexpr double view_margin_max_degrees_per_s = 1000;
-/// A display time or a sample time further from now than this was read from another clock.
-constexpr Duration time_offset_max = 1s;
 
 void copy_text(std::string_view text, std::span<char> destination) {
   destination[text.copy(destination.data(), destination.size() - 1)] = '\0';
-}
-
-/// Converts between ViewPose and twinrender_pose.
-template <typename Pose>
-Pose convert_pose(const auto& pose) {
-  return {pose.yaw, pose.pitch, pose.roll, pose.field_of_view, pose.east_mm, pose.north_mm, pose.up_mm};
 }
 
 twinrender_frame convert_frame(const PresentedFrame& presented) {
@@ -267,6 +259,14 @@ twinrender_result twinrender_client_set_latency_budget(twinrender_client* client
                        core.set_latency_budget(budget);
                        return TWINRENDER_OK;
                      });
+}
+
+twinrender_result twinrender_client_set_decoder_count_max(twinrender_client* client, uint32_t count) {
+  return call_client(client, count >= decoder_count_min, [&](Client& core, TimePoint /*now*/) {
+    return core.set_decoder_count_max(static_cast<int>(std::min<std::uint32_t>(count, second_rendering_decoder_count)))
+               ? TWINRENDER_OK
+               : TWINRENDER_ERROR_INVALID_ARGUMENT;
+  });
 }
 
 twinrender_result twinrender_client_set_credentials(twinrender_client* client, const char* credentials) {

@@ -32,6 +32,15 @@ struct twinrender_client {
 
 namespace twinrender {
 
+/// A display time or a sample time further from now than this was read from another clock.
+inline constexpr Duration time_offset_max = 1s;
+
+/// Converts between ViewPose and twinrender_pose.
+template <typename Pose>
+Pose convert_pose(const auto& pose) {
+  return {pose.yaw, pose.pitch, pose.roll, pose.field_of_view, pose.east_mm, pose.north_mm, pose.up_mm};
+}
+
 twinrender_result catch_errors(const auto& operation) noexcept {
   try {
     return operation();

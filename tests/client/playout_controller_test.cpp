@@ -64,19 +64,34 @@ TEST_F(Playout, a_distant_site_on_the_reference_link_gets_parity_instead_of_lead
   EXPECT_EQ(plan.protection.parity_count, 1);
 }
 
-TEST_F(Playout, a_long_path_gets_more_slack_and_more_again_near_a_handover) {
+TEST_F(Playout, a_long_path_keeps_the_base_slack_and_gets_all_of_it_near_a_handover) {
   for (const Duration excess : {4ms, 8ms, 20ms}) {
     conditions.round_trip = 8ms + excess;
     conditions.excess_round_trip = excess;
     conditions.is_near_handover = false;
-    EXPECT_EQ(get_slack(run_for(1s)), 48ms);
-    EXPECT_EQ(run_for({}).protection.parity_count, 0);
+    const RequestPlan plan = run_for(1s);
+    EXPECT_EQ(get_slack(plan), std::max<Duration>(base_slack, 3 * tick_period - 2500us - conditions.round_trip));
+    EXPECT_EQ(plan.state_lag, 0U);
+    // Parity protects a frame whose slack leaves no time for a resend.
+    EXPECT_EQ(plan.protection.parity_count, excess == 20ms ? 1 : 0);
     conditions.is_near_handover = true;
     EXPECT_GE(run_for({}).slack, 100ms);
+    EXPECT_LT(run_for({}).second_lead, 3 * tick_period);
   }
   conditions.round_trip = 8ms;
   conditions.excess_round_trip = {};
   expect_clean_timing(run_for(4s));
+}
+
+TEST_F(Playout, decoding_time_makes_no_path_long) {
+  for (int count = 0; count < 600; ++count) {
+    controller.record_decode_time(2ms);
+    controller.record_decode_latency(6ms);
+  }
+  conditions.is_near_handover = true;
+  const RequestPlan plan = run_for(1s);
+  EXPECT_FALSE(plan.is_path_long);
+  EXPECT_LT(plan.pose_lead, 3 * tick_period);
 }
 
 TEST_F(Playout, the_long_paths_of_other_sessions_add_slack_only_near_a_handover) {

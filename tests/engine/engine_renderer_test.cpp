@@ -148,6 +148,17 @@ TEST_F(EngineRendererTest, passes_every_scene_in_order_and_returns_the_frame) {
   EXPECT_EQ(read_frame<Entity>(16 + sizeof pose + 2 * sizeof avatar), avatar);
 }
 
+TEST_F(EngineRendererTest, passes_a_second_rendering_as_its_own_request_type) {
+  start_engine("echo");
+  submit_frame(9);
+  Scene scene = create_scene(4);
+  scene.is_second_rendering = true;
+  renderer->submit_frame({scene, 1, frames[1]});
+  listener.wait_for_frames(2);
+  EXPECT_EQ(read_frame<Tick>(0, 1), 4);
+  EXPECT_EQ(read_frame<std::uint64_t>(8, 1), 0);
+}
+
 TEST_F(EngineRendererTest, keeps_three_frames_in_flight) {
   start_engine("pipeline");
   for (std::size_t index = 0; index < frames_in_flight_max; ++index) {

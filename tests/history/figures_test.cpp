@@ -49,6 +49,27 @@ TEST(Figures, describe_a_valid_history) {
   EXPECT_THAT(get_failed_guards(test), ElementsAre());
 }
 
+TEST(Figures, handover_pose_age_covers_only_the_window) {
+  TestHistory test;
+  for (const int index : {700, 701, 702, 703}) {
+    test.get_frame(index).pose_us -= 100'000;
+  }
+  expect_figures(test, {{"handover_pose_age_p99_ms", 30}});
+  for (const int index : {340, 341, 342}) {
+    test.get_frame(index).pose_us -= 100'000;
+  }
+  expect_figures(test, {{"handover_pose_age_p99_ms", 130}, {"pose_age_p99_ms", 30}});
+}
+
+TEST(Figures, of_reprojection_count_only_reprojected_frames) {
+  TestHistory test;
+  expect_figures(test, {{"displayed_view_error_p99_deg", std::nullopt}, {"uncovered_frames_percent", std::nullopt}});
+  test.get_frame(700).displayed_view_error_deg = 0.25;
+  test.get_frame(701).displayed_view_error_deg = 0.125;
+  test.get_frame(701).is_uncovered = true;
+  expect_figures(test, {{"displayed_view_error_p99_deg", 0.25}, {"uncovered_frames_percent", 50}});
+}
+
 TEST(Figures, count_a_late_decode_as_a_missed_refresh_beside_the_headline) {
   TestHistory test;
   test.get_frame(340).decoded_us = test.get_frame(340).display_us;
@@ -222,7 +243,8 @@ TEST(Summary, of_format_version_1_has_every_figure_that_it_recorded) {
   const Evaluation evaluation =
       evaluate_history(test.scenario, read_summary(SUMMARY_VERSION_1_PATH), {}, test.site_loads);
   for (const auto& [name, value] : evaluation.figures) {
-    const bool is_recorded = !testing::Matches(testing::ContainsRegex("late_decodes|view_error|bytes"))(name);
+    const bool is_recorded =
+        !testing::Matches(testing::ContainsRegex("late_decodes|view_error|bytes|handover_pose_age"))(name);
     EXPECT_EQ(value, is_recorded ? expected.get_figure(name) : std::nullopt) << name;
   }
 }
@@ -235,6 +257,9 @@ TEST(Summary, of_format_version_2_or_3_has_every_figure) {
   for (const char* path : {SUMMARY_VERSION_2_PATH, SUMMARY_VERSION_3_PATH}) {
     HistorySummary summary = read_summary(path);
     summary.players.at(0).load_generator_name.clear();
+    // Format version 4 added it.
+    EXPECT_EQ(summary.handover_pose_age_ms.get_total_count(), 0);
+    summary.handover_pose_age_ms = test.summarize().handover_pose_age_ms;
     EXPECT_EQ(format_evaluation_json(evaluate_history(test.scenario, summary, {}, test.site_loads)),
               format_evaluation_json(test.evaluate()));
   }

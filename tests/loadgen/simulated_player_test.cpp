@@ -141,7 +141,7 @@ TEST_F(Player, switch_time_equals_its_display_time_and_join_is_no_handover) {
   EXPECT_CALL(history, record_frame(_, Field(&FrameRecord::display_us, 3001)));
   EXPECT_CALL(history, record_handover(_, AllOf(Field(&HandoverRecord::start_us, 1000),
                                                 Field(&HandoverRecord::switch_us, testing::Optional(3001)))));
-  recorder.record_refresh(request_time + switched_after, PresentedFrame{}, {}, {}, {});
+  recorder.record_refresh(request_time + switched_after, PresentedFrame{}, {}, {}, {}, {});
   for (const AttemptKind kind : {AttemptKind::join, AttemptKind::handover}) {
     recorder.record_event({}, AttemptFinished{request_time, {.kind = kind, .switched_after = switched_after}});
   }

@@ -234,8 +234,8 @@ TEST(MessageSizes, longest_stream_messages_fit_a_datagram) {
        {encode_message(UplinkMessage(update)), encode_message(UplinkMessage(summary)),
         encode_message(UplinkMessage(PoseHistory{std::vector<ViewPose>(pose_history_count_max)})),
         encode_message(DownlinkMessage(status)),
-        encode_message(
-            DownlinkMessage(FrameShard{.tick = tick_max, .payload_size = frame_payload_size_max, .data = data}))}) {
+        encode_message(DownlinkMessage(FrameShard{
+            .tick = tick_max, .payload_size = frame_payload_size_max, .data = data, .is_second_rendering = true}))}) {
     EXPECT_LE(encoded.size(), stream_plaintext_size_max);
   }
 }

@@ -30,20 +30,11 @@ class IndependentLoss : public testing::TestWithParam<double> {};
 TEST_P(IndependentLoss, freezes_no_handover) {
   Scenario scenario = create_riders(40);
   scenario.link.loss_percent = GetParam();
-  double pose_age_max_ms = 0;
   check_each_seed(scenario, [&] {
     const Evaluation evaluation = run_scenario(scenario, get_creatures_game());
     expect_handovers_without_freeze(evaluation, 40);
-    const double pose_age_ms = evaluation.get_figure("pose_age_p99_ms").value();
-    pose_age_max_ms = std::max(pose_age_max_ms, pose_age_ms);
-    if (scenario.seed == 1 || GetParam() < 5) {
-      EXPECT_LE(pose_age_ms, 50);
-    }
+    EXPECT_LE(evaluation.get_figure("pose_age_p99_ms").value(), 50);
   });
-  // See docs/known-issues.md.
-  if (GetParam() >= 5) {
-    EXPECT_KNOWN_FAILURE(EXPECT_LE(pose_age_max_ms, 50));
-  }
 }
 
 TEST_P(IndependentLoss, freezes_no_handover_when_it_starts_suddenly) {

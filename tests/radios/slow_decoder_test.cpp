@@ -92,14 +92,7 @@ class SlowDecoder : public testing::TestWithParam<DecoderTimes> {};
 TEST_P(SlowDecoder, hands_over_without_a_freeze) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     SCOPED_TRACE(seed);
-    const Evaluation evaluation = run_with_decoder(GetParam(), seed);
-    // About 1% of the seeds cancel one handover with this decoder. See docs/known-issues.md.
-    if (GetParam().creation_time == 60ms && GetParam().decode_time == 9ms && seed == 10) {
-      EXPECT_KNOWN_FAILURE(expect_handovers_without_freeze(evaluation, 2));
-      EXPECT_EQ(evaluation.get_figure("freeze_max_ms"), 0);
-    } else {
-      expect_handovers_without_freeze(evaluation, 2);
-    }
+    expect_handovers_without_freeze(run_with_decoder(GetParam(), seed), 2);
   }
 }
 

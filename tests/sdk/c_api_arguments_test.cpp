@@ -8,6 +8,7 @@
 #include "sdk/client_handle.h"
 #include "support/wait_until.h"
 #include "twinrender/client_decoder.h"
+#include "twinrender/client_reprojection.h"
 
 namespace twinrender {
 namespace {
@@ -86,6 +87,39 @@ TEST_F(CApiArgumentsTest, connect_names_the_invalid_setting) {
   EXPECT_EQ(connect_with(settings.join_payload_size, 1), TWINRENDER_ERROR_INVALID_ARGUMENT);
   settings.join_payload = buffer.data();
   EXPECT_EQ(connect_with(settings.join_payload_size, 129), TWINRENDER_ERROR_PAYLOAD_TOO_LARGE);
+}
+
+TEST_F(CApiArgumentsTest, reprojection_rejects_invalid_arguments) {
+  settings.get_time_ns = [](void*) { return std::int64_t{5}; };
+  ASSERT_EQ(connect_client(), TWINRENDER_OK);
+  twinrender_client* handle = client.get();
+  twinrender_reprojection reprojection{};
+  EXPECT_EQ(twinrender_client_get_reprojection(handle, 5, 0, &reprojection), TWINRENDER_ERROR_INVALID_ARGUMENT);
+  ASSERT_EQ(twinrender_client_enable_reprojection(handle, TWINRENDER_PROJECTION_PERSPECTIVE), TWINRENDER_OK);
+  EXPECT_EQ(twinrender_client_get_reprojection(handle, INT64_MIN, 0, &reprojection), TWINRENDER_EMPTY);
+  auto display = buffer;
+  const twinrender_frame_format format = settings.frame_format;
+  for (const twinrender_result result : {
+           twinrender_client_enable_reprojection(handle, twinrender_projection{}),
+           twinrender_client_get_reprojection(handle, 5, 1, &reprojection),
+           twinrender_client_get_reprojection(handle, 5, 0, nullptr),
+           twinrender_client_get_reprojection(handle, INT64_MAX, 0, &reprojection),
+           twinrender_reproject_pixels(format, nullptr, buffer.data(), display.data(), buffer.size()),
+           twinrender_reproject_pixels(format, &reprojection, buffer.data(), buffer.data(), buffer.size()),
+           twinrender_reproject_pixels(format, &reprojection, buffer.data(), display.data(), buffer.size() - 1),
+       }) {
+    EXPECT_EQ(result, TWINRENDER_ERROR_INVALID_ARGUMENT);
+  }
+  EXPECT_EQ(twinrender_reproject_pixels({}, &reprojection, buffer.data(), display.data(), buffer.size()),
+            TWINRENDER_ERROR_INVALID_FRAME_FORMAT);
+}
+
+TEST_F(CApiArgumentsTest, the_decoder_count_is_at_least_2_and_is_set_before_the_join) {
+  ASSERT_EQ(connect_client(), TWINRENDER_OK);
+  EXPECT_EQ(twinrender_client_set_decoder_count_max(client.get(), 1), TWINRENDER_ERROR_INVALID_ARGUMENT);
+  EXPECT_EQ(twinrender_client_set_decoder_count_max(client.get(), UINT32_MAX), TWINRENDER_OK);
+  ASSERT_EQ(twinrender_client_set_position(client.get(), 0, 0), TWINRENDER_OK);
+  EXPECT_EQ(twinrender_client_set_decoder_count_max(client.get(), 2), TWINRENDER_ERROR_INVALID_ARGUMENT);
 }
 
 TEST_F(CApiArgumentsTest, invalid_calls_fail_and_leave_the_handle_usable) {

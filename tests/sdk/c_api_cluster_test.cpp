@@ -1,4 +1,5 @@
 #include "sdk/cluster_fixture.h"
+#include "twinrender/client_reprojection.h"
 
 namespace twinrender {
 namespace {
@@ -225,6 +226,25 @@ TEST_F(CApiClusterTest, renders_the_pose_that_the_application_has_predicted_with
     return frame.pose.yaw > 1000 && frame.pose.field_of_view > 16384;
   });
   EXPECT_EQ(frame.pose.yaw, yaws.at(frame.pose_time_ns));
+}
+
+TEST_F(CApiClusterTest, reprojects_a_wider_frame_to_the_latest_pose) {
+  start_session(0);
+  ASSERT_EQ(twinrender_client_enable_reprojection(client.get(), TWINRENDER_PROJECTION_EQUIRECTANGULAR), TWINRENDER_OK);
+  ASSERT_EQ(twinrender_client_set_pose_prediction(client.get(), false), TWINRENDER_OK);
+  twinrender_pose pose{.yaw = 1000, .field_of_view = 16384};
+  play_until([&] {
+    EXPECT_EQ(twinrender_client_set_pose(client.get(), &pose), TWINRENDER_OK);
+    return frame.pose.yaw == pose.yaw && frame.pose.field_of_view > pose.field_of_view;
+  });
+  pose.yaw += 128;
+  ASSERT_EQ(twinrender_client_set_pose(client.get(), &pose), TWINRENDER_OK);
+  twinrender_reprojection reprojection;
+  ASSERT_EQ(twinrender_client_get_reprojection(client.get(), get_time_ns(nullptr), 0, &reprojection), TWINRENDER_OK);
+  EXPECT_EQ(reprojection.pose.yaw, pose.yaw);
+  EXPECT_TRUE(reprojection.is_covered);
+  // The display's center lies 128 angle units right of the frame's.
+  EXPECT_NEAR(reprojection.matrix[0] / 2 + reprojection.matrix[2], 0.5 + 128.0 / frame.pose.field_of_view, 1e-5);
 }
 
 TEST_F(CApiClusterTest, a_missing_position_is_reported) {

@@ -2,6 +2,7 @@
 // reports it later through Client::handle_decoder_report().
 #pragma once
 
+#include <atomic>
 #include <limits>
 #include <memory>
 #include <variant>
@@ -57,6 +58,10 @@ class Decoder {
   DecoderId id_;
 };
 
+/// A source and its twin each have a decoder, and another one for second renderings.
+inline constexpr int decoder_count_min = 2;
+inline constexpr int second_rendering_decoder_count = 4;
+
 struct DecoderProperties {
   std::size_t encoded_size_max = 0;
   bool is_lossless = true;
@@ -75,6 +80,9 @@ class DecoderFactory {
   virtual ~DecoderFactory() = default;
 
   [[nodiscard]] const DecoderProperties& get_properties() const { return properties_; }
+  /// How many decoders may exist at once. Both functions may run on any thread.
+  [[nodiscard]] int get_decoder_count_max() const { return decoder_count_max_; }
+  void set_decoder_count_max(int count) { decoder_count_max_ = count; }
   /// Does no slow work, which belongs in Decoder::start().
   [[nodiscard]] virtual std::shared_ptr<Decoder> create_decoder() = 0;
   /// See StreamCodec::can_create_decoder().
@@ -87,6 +95,7 @@ class DecoderFactory {
 
  private:
   DecoderProperties properties_;
+  std::atomic<int> decoder_count_max_ = second_rendering_decoder_count;
 };
 
 }  // namespace twinrender

@@ -9,7 +9,7 @@ constexpr double clean_loss_share = 0.001;
 /// The shares of the frames that parity may fail to repair.
 constexpr double residual_share = 1e-4;
 constexpr double handover_residual_share = 1e-6;
-/// A resend that fits into the slack repairs all but about one in this many of those.
+/// A resend that fits into the slack repairs all but about one in this many of those, and so does a second rendering.
 constexpr double resend_gain = 10;
 /// A busy edge protects against losses only for this long after the last one.
 constexpr Duration busy_edge_loss_memory = 2s;
@@ -17,23 +17,23 @@ constexpr Duration busy_edge_loss_memory = 2s;
 /// sessions may come from the same overload, to which parity would add.
 constexpr Duration disturbance_memory = 5min;
 
-/// Returns the least parity count, from 1, with which at most lost_frame_share_max of the frames are lost.
+/// Returns the least parity count with which at most lost_frame_share_max of the frames are lost.
 int get_parity_count(double data_shard_count, double loss_share, double lost_frame_share_max) {
   // The union bound on losing more than p of d + p shards is C(d + p, p + 1) * loss_share^(p + 1).
   const double data_count = std::min<double>(data_shard_count, parity_group_shard_count);
   double lost_frame_share = data_count * loss_share;
   int parity_count = 0;
-  do {
+  while (lost_frame_share > lost_frame_share_max && std::cmp_less(parity_count, parity_count_max)) {
     ++parity_count;
     lost_frame_share *= loss_share * (data_count + parity_count) / (parity_count + 1);
-  } while (lost_frame_share > lost_frame_share_max && std::cmp_less(parity_count, parity_count_max));
+  }
   return parity_count;
 }
 
 }  // namespace
 
 LossProtection plan_protection(const ClientTuning& tuning, const PlayoutConditions& conditions,
-                               const RequestTiming& timing) {
+                               const RequestTiming& timing, bool has_second_renderings) {
   const LinkEstimate& link = conditions.link;
   const ByteBudget& budget = conditions.budget;
   const bool should_ignore_losses = conditions.is_edge_busy && link.time_since_loss > busy_edge_loss_memory;
@@ -62,9 +62,10 @@ LossProtection plan_protection(const ClientTuning& tuning, const PlayoutConditio
     parity_count = get_parity_count(link.data_shard_count, clean_loss_share, residual_share);
   } else if (!should_resend || timing.slack < resend_time + std::max(lateness, 2 * link.jitter) || has_bursts ||
              link.data_shard_count * loss_share >= lossy_loss_share) {
-    parity_count = get_parity_count(
-        link.data_shard_count, loss_share,
-        (conditions.is_near_handover ? handover_residual_share : residual_share) * (should_resend ? resend_gain : 1));
+    parity_count = get_parity_count(link.data_shard_count, loss_share,
+                                    (conditions.is_near_handover ? handover_residual_share : residual_share) *
+                                        (should_resend ? resend_gain : 1) * (has_second_renderings ? resend_gain : 1));
+    parity_count = std::max(parity_count, has_second_renderings ? 0 : 1);
   }
   const int source_parity_count =
       std::clamp((budget.spare_shard_count + conditions.stream_count - 1) / conditions.stream_count, 0, parity_count);

@@ -20,6 +20,6 @@ struct LossProtection {
 /// Chooses parity, resends and references. They use only spare bandwidth, and a busy edge gets no work for past losses,
 /// so no loss that an overload has caused adds to it.
 [[nodiscard]] LossProtection plan_protection(const ClientTuning& tuning, const PlayoutConditions& conditions,
-                                             const RequestTiming& timing);
+                                             const RequestTiming& timing, bool has_second_renderings = false);
 
 }  // namespace twinrender

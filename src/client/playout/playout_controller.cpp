@@ -7,19 +7,15 @@ constexpr Duration slack_min = 14ms;
 /// The reference link's LinkEstimate::jitter stays below this. Each millisecond above widens the slack.
 constexpr Duration base_jitter = 6ms;
 constexpr int margin_per_jitter = 5;
-/// On a clean link the slack yields to this bound, unless jitter needs it.
-constexpr Duration pose_age_max = 49ms;
 /// An application that sets its pose once per refresh has a pose age of whole ticks, so the most lead for its pose age
 /// is slightly less than a multiple of the tick.
 constexpr Duration clean_lead_max = 2 * tick_period - 500us;
 /// A site reports its median feed delay. Nearly every tick arrives within this of it.
 constexpr Duration feed_margin = 5ms;
-/// A round trip that exceeds the reference link's by more than this, decoding included, belongs to a long path.
+/// A round trip that exceeds the reference link's by more than this belongs to a long path. Its further hosts and
+/// queues cause delays that are too rare to be learned in time, so it gets the whole latency budget near a handover.
 constexpr Duration excess_round_trip_max = 3500us;
 constexpr Duration long_path_memory = 3s;
-/// The further hosts and queues of a long or noisy path cause delays that are too rare to be learned in time. Such a
-/// path gets this much more slack, and the whole latency budget near a handover.
-constexpr Duration path_margin = 22ms;
 /// See RequestTiming::input_latency_max. A radio with long gaps adds up to long_gap_input_latency.
 constexpr Duration usual_input_latency_max = 149ms;
 constexpr Duration long_gap_input_latency = 50ms;
@@ -84,7 +80,7 @@ Duration PlayoutController::choose_slack(TimePoint now, const PlayoutConditions&
       std::max(forecast.recurring_length, conditions.expected_gap <= slack_max ? conditions.expected_gap : Duration{});
   const bool needs_resends = conditions.link.has_long_bursts() && tuning_.is_retransmission_enabled;
   const Duration jitter_margin = get_jitter_margin(conditions.link);
-  const bool is_path_noisy = timing_.is_path_long || gap > base_slack + jitter_margin || needs_resends;
+  const bool has_long_tail = gap > base_slack + jitter_margin || needs_resends;
   // A new path shows too few bursts before the switch to measure their length.
   has_overlap_burst_ = conditions.is_near_handover && tuning_.is_retransmission_enabled &&
                        (has_overlap_burst_ || (conditions.stream_count > 1 && conditions.link.has_unexplained_burst()));
@@ -94,8 +90,10 @@ Duration PlayoutController::choose_slack(TimePoint now, const PlayoutConditions&
   // One gap gives no forecast, but stalls of a host tend to recur, and a handover cannot afford the second one.
   // Added lead requests several frames at once, which would prolong the stalls of a busy edge.
   const bool has_recent_gap = !conditions.is_edge_busy && now - gap_time_ < clean_interval;
-  if (conditions.is_near_handover &&
-      (is_path_noisy || has_recent_gap || timing_.is_link_noisy || conditions.are_paths_long)) {
+  // An overlap has two decodes and a comparison per tick. Only the slack absorbs the backlog of a slower device.
+  const bool is_decoder_slow = 3 * mean_decode_time_ > tick_period;
+  if (conditions.is_near_handover && (has_long_tail || timing_.is_path_long || has_recent_gap || is_decoder_slow ||
+                                      timing_.is_link_noisy || conditions.are_paths_long)) {
     timing_.whole_budget_time = timing_.whole_budget_time.value_or(now);
   } else {
     timing_.whole_budget_time.reset();
@@ -105,8 +103,11 @@ Duration PlayoutController::choose_slack(TimePoint now, const PlayoutConditions&
     slack = slack_max;
   } else if (timing_.has_unbounded_gaps) {
     slack = base_slack + from_seconds(burst_budget_share * to_seconds(tuning_.latency_budget));
-  } else if (is_path_noisy) {
-    slack = std::max(gap + gap_margin, base_slack + path_margin + (needs_resends ? conditions.round_trip : Duration{}));
+  } else if (has_long_tail) {
+    // The next frame reveals a burst, whose resend takes a round trip.
+    slack = std::max(gap + gap_margin, needs_resends ? base_slack + tick_period + conditions.round_trip : Duration{});
+  } else if (timing_.is_path_long && conditions.link.loss_share >= lossy_loss_share) {
+    slack = base_slack + conditions.round_trip;
   }
   // A frame that has been requested before an input cannot include it.
   const Duration lead_max = timing_.input_latency_max - tick_period - conditions.latch_time - get_decode_latency();
@@ -118,7 +119,7 @@ Duration PlayoutController::choose_slack(TimePoint now, const PlayoutConditions&
 }
 
 const RequestTiming& PlayoutController::plan_timing(TimePoint now, const PlayoutConditions& conditions) {
-  if (conditions.excess_round_trip + mean_decode_time_ + get_decode_latency() > excess_round_trip_max) {
+  if (conditions.excess_round_trip > excess_round_trip_max) {
     long_path_time_ = now;
   }
   timing_.time_since_long_path = now - long_path_time_;
@@ -148,9 +149,17 @@ const RequestTiming& PlayoutController::plan_timing(TimePoint now, const Playout
   const Duration state_transit_time = conditions.state_transit_time + decode_time;
   const Duration jitter_margin = get_jitter_margin(conditions.link);
   const Duration lead_min = round_trip + slack_min + jitter_margin / 2;
-  Duration lead = std::min(round_trip + base_slack + jitter_margin, pose_age_max - conditions.latch_time);
-  if (lead_min <= clean_lead_max) {
-    lead = std::min(lead, clean_lead_max + jitter_margin);
+  // A path that cannot have a pose age of two ticks takes the slack that three allow.
+  const Duration longer_lead_max = clean_lead_max + tick_period - conditions.latch_time;
+  Duration lead =
+      lead_min > clean_lead_max || timing_.is_path_long
+          ? longer_lead_max
+          : std::min({round_trip + base_slack + jitter_margin, clean_lead_max + jitter_margin, longer_lead_max});
+  timing_.second_lead = std::max(lead, lead_min);
+  timing_.single_rendering_lead_max =
+      get_tick_duration(count_started_ticks(std::max(timing_.second_lead, longer_lead_max)));
+  if (timing_.is_path_long) {
+    lead = std::max(lead, round_trip + base_slack + jitter_margin);
   }
   // Only the state lag is rounded up to whole ticks. A pose thus reaches the edge after its state, and frames become
   // due at their displays' random phases, not all at the arrival of a tick.

@@ -37,6 +37,11 @@ struct PlayoutConditions {
 struct RequestTiming {
   /// How long before a frame's arrival deadline it is requested.
   Duration pose_lead{};
+  /// The same for a second rendering, which has no added slack.
+  Duration second_lead{};
+  /// A tick that was requested with more lead than this gains from a second rendering. It is whole ticks, as pose ages
+  /// are.
+  Duration single_rendering_lead_max{};
   Duration round_trip{};  ///< The part of pose_lead that is no slack.
   /// By how many ticks a frame's state precedes the frame.
   TickCount state_lag = 0;
@@ -72,6 +77,7 @@ class PlayoutController {
   void record_decode_time(Duration decode_time);
   /// decode_time includes the creation of the stream's decoder.
   void record_first_decode_time(Duration decode_time) { first_decode_time_ = decode_time; }
+  [[nodiscard]] Duration get_first_decode_time() const { return first_decode_time_; }
   [[nodiscard]] Duration get_decode_time() const { return mean_decode_time_; }
   /// The time that an asynchronous decoder holds a frame. Unlike the decode time, it overlaps with other frames'.
   void record_decode_latency(Duration latency) { decode_latency_.add_sample(latency); }

@@ -16,6 +16,26 @@ constexpr Duration decode_margin = tick_period / 2;
 /// transition_tick_count_max takes precedence.
 constexpr TickCount blend_step_max = 2;
 
+void visit_queues(const AttemptStateMachine& attempts, const auto& visit) {
+  for (const Stream* stream : attempts.get_streams()) {
+    for (DecodeQueue* queue : stream != nullptr ? stream->get_queues() : std::array<DecodeQueue*, 2>{}) {
+      if (queue != nullptr) {
+        visit(*queue);
+      }
+    }
+  }
+}
+
+/// Requires a request for second renderings if is_second_rendering.
+const DecodeQueue& get_queue(const Stream& stream, bool is_second_rendering) {
+  return is_second_rendering ? *stream.get_second_queue() : *stream.get_decode_queue();
+}
+
+DecodedFramePointer find_second_rendering(const Stream& stream, Tick tick) {
+  const DecodeQueue* queue = stream.get_second_queue();
+  return queue != nullptr ? queue->find_frame(tick, tick) : nullptr;
+}
+
 }  // namespace
 
 std::optional<PresentedFrame> Presenter::present_frame(TimePoint now, TimePoint display_time, MutableByteView pixels,
@@ -29,10 +49,8 @@ std::optional<PresentedFrame> Presenter::present_frame(TimePoint now, TimePoint 
     resumption_tick_ = due_tick - suspension_tick_count;
   }
   resumption_tick_ = std::min(resumption_tick_, due_tick);
-  for (const Stream* stream : attempts_.get_streams()) {
-    if (stream != nullptr && should_decode) {
-      stream->get_decode_queue()->decode_through(now, due_tick);
-    }
+  if (should_decode) {
+    visit_queues(attempts_, [&](DecodeQueue& queue) { queue.decode_through(now, due_tick); });
   }
   DecodedFramePointer frame = try_switch(now, display_time, due_tick);
   if (frame == nullptr) {
@@ -42,22 +60,23 @@ std::optional<PresentedFrame> Presenter::present_frame(TimePoint now, TimePoint 
   std::optional<DisplayedSurface> surface;
   if (frame != nullptr) {
     if (frame->surface) {
-      surface = {attempts_.get_source()->get_decode_queue()->get_decoder_id(), *std::exchange(frame->surface, {})};
+      surface = {get_queue(*attempts_.get_source(), frame->header.is_second_rendering).get_decoder_id(),
+                 *std::exchange(frame->surface, {})};
     }
     pair_with_twin(frame);
     displayed_tick_ = frame->header.tick;
     displayed_state_tick_ = frame->header.state_tick;
+    displayed_pose_ = frame->header.pose.pose;
+    context_.displayed_second_count += frame->header.is_second_rendering ? 1 : 0;
   }
   // A display slower than the ticks omits those before the next refresh's.
   const Tick expired_tick = std::max<Tick>(
       due_tick,
       subtract_saturated(context_.timeline.get_due_tick(display_time + context_.timeline.get_refresh_interval()), 1));
-  for (const Stream* stream : attempts_.get_streams()) {
-    if (stream != nullptr) {
-      stream->get_decode_queue()->expire_through(expired_tick);
-      stream->get_decode_queue()->discard_through(displayed_tick_);
-    }
-  }
+  visit_queues(attempts_, [&](DecodeQueue& queue) {
+    queue.expire_through(expired_tick);
+    queue.discard_through(displayed_tick_);
+  });
   if (frame == nullptr) {
     return std::nullopt;
   }
@@ -102,6 +121,16 @@ Stream* Presenter::find_stream_to_decode(TimePoint now) const {
   return is_twin_earlier && !is_decode_urgent(now, *source) ? twin : source;
 }
 
+DecodeQueue* Presenter::find_second_queue_to_decode() const {
+  for (const Stream* stream : attempts_.get_streams()) {
+    if (DecodeQueue* queue = stream != nullptr ? stream->get_second_queue() : nullptr;
+        queue != nullptr && queue->has_work()) {
+      return queue;
+    }
+  }
+  return nullptr;
+}
+
 bool Presenter::is_decode_urgent(TimePoint now, const Stream& stream) const {
   return has_frame_to_decode(&stream) &&
          now + 2 * context_.playout.get_decode_time() + context_.playout.get_decode_latency() + decode_margin >=
@@ -109,10 +138,16 @@ bool Presenter::is_decode_urgent(TimePoint now, const Stream& stream) const {
 }
 
 VideoStep Presenter::run_work(TimePoint now, const UnlockedRunner& run_unlocked) {
+  const Stream* undecoded = find_stream_to_decode(now);
+  DecodeQueue* second_queue = find_second_queue_to_decode();
   // The next refresh replaces the pair, and two streams can keep a decoder busy without a pause.
   if (pending_pair_) {
     compare_pending_pair(run_unlocked);
-  } else if (const Stream* undecoded = find_stream_to_decode(now)) {
+  } else if (second_queue != nullptr && (undecoded == nullptr || !is_decode_urgent(now, *undecoded))) {
+    const VideoStep step = second_queue->has_decoder() ? VideoStep::decode : VideoStep::first_decode;
+    second_queue->shared_from_this()->decode_next_frame(now, run_unlocked);
+    return step;
+  } else if (undecoded != nullptr) {
     std::shared_ptr<DecodeQueue> queue = undecoded->get_decode_queue();
     // A recovery must not wait for the destruction of an earlier stream's decoder.
     if (Stream* source = attempts_.get_source(); source != nullptr && !queue->has_decoder() &&
@@ -199,7 +234,8 @@ DecodedFramePointer Presenter::find_displayable_frame(const Stream* stream, Tick
     return nullptr;
   }
   const Tick first_tick = std::max(displayed_tick_ + 1, resumption_tick_);
-  DecodedFramePointer frame = stream->get_decode_queue()->find_frame(first_tick, due_tick);
+  DecodedFramePointer frame = first_tick <= due_tick ? find_second_rendering(*stream, due_tick) : nullptr;
+  frame = frame != nullptr ? frame : stream->get_decode_queue()->find_frame(first_tick, due_tick);
   // While all frames are late, one stays in reserve, or jitter around a refresh would skip one and then miss one.
   if (frame != nullptr && frame->header.tick + 1 < due_tick) {
     const DecodedFramePointer previous = stream->get_decode_queue()->find_frame(first_tick, frame->header.tick - 1);
@@ -264,10 +300,20 @@ void Presenter::pair_with_twin(const DecodedFramePointer& source_frame) {
   const Tick tick = source_frame->header.tick;
   if (context_.settings.tuning.strategy != HandoverStrategy::gated) {
     comparison->source_frame = source_frame;
-  } else if (auto twin_frame = twin != nullptr ? twin->get_decode_queue()->find_frame(tick, tick) : nullptr) {
-    comparison->gate.compare_state(source_frame->header, twin_frame->header);
-    pending_pair_ = {twin->get_stream_epoch(), source_frame, std::move(twin_frame), tick - displayed_tick_};
-    return;
+  } else if (twin != nullptr) {
+    // Only renderings of the same kind have the same pose. The first ones stand in for a missing second one.
+    FramePair pair{twin->get_stream_epoch(), source_frame,
+                   source_frame->header.is_second_rendering ? find_second_rendering(*twin, tick) : nullptr,
+                   tick - displayed_tick_};
+    if (pair.twin == nullptr) {
+      pair.source = attempts_.get_source()->get_decode_queue()->find_frame(tick, tick);
+      pair.twin = twin->get_decode_queue()->find_frame(tick, tick);
+    }
+    if (pair.source != nullptr && pair.twin != nullptr) {
+      comparison->gate.compare_state(pair.source->header, pair.twin->header);
+      pending_pair_ = std::move(pair);
+      return;
+    }
   }
   if (observer_) {
     observer_({.tick = tick, .source = source_frame->pixels, .displayed = source_frame->pixels});

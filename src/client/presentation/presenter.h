@@ -13,9 +13,11 @@ class Presenter {
   /// See Client::get_frame(). With should_decode, it first decodes the frames that are due.
   [[nodiscard]] std::optional<PresentedFrame> present_frame(TimePoint now, TimePoint display_time,
                                                             MutableByteView pixels, bool should_decode);
+  /// Returns the rendered pose of the last frame that present_frame() has returned.
+  [[nodiscard]] const std::optional<ViewPose>& get_displayed_pose() const { return displayed_pose_; }
   /// See Client::run_video_work().
   [[nodiscard]] bool has_work() const {
-    return pending_pair_ || !blended_frames_.empty() ||
+    return pending_pair_ || !blended_frames_.empty() || find_second_queue_to_decode() != nullptr ||
            std::ranges::any_of(attempts_.get_streams(), has_frame_to_decode);
   }
   VideoStep run_work(TimePoint now, const UnlockedRunner& run_unlocked);
@@ -53,11 +55,14 @@ class Presenter {
   /// Returns the stream with the earlier frame, unless decoding the twin's would make the source's late. Returns null
   /// if neither has a frame.
   [[nodiscard]] Stream* find_stream_to_decode(TimePoint now) const;
+  /// Returns a queue of second renderings that has a frame to decode, or null. The source's comes first.
+  [[nodiscard]] DecodeQueue* find_second_queue_to_decode() const;
   /// True if the next frame of stream cannot wait for a decode of the other stream.
   [[nodiscard]] bool is_decode_urgent(TimePoint now, const Stream& stream) const;
   void compare_pending_pair(const UnlockedRunner& run_unlocked);
   [[nodiscard]] bool should_defer_correction(TimePoint display_time);
-  /// Returns the newest frame of stream that is due and follows the displayed one, or null.
+  /// Returns the newest frame of stream that is due and follows the displayed one, or null. It prefers the second
+  /// rendering of due_tick.
   [[nodiscard]] DecodedFramePointer find_displayable_frame(const Stream* stream, Tick due_tick) const;
   /// True if a switch could miss refreshes that the source would not. Requires both streams.
   [[nodiscard]] bool is_twin_at_risk(TimePoint now) const;
@@ -77,6 +82,7 @@ class Presenter {
   AttemptStateMachine& attempts_;
   Tick displayed_tick_ = 0;
   Tick displayed_state_tick_ = 0;
+  std::optional<ViewPose> displayed_pose_;
   /// The tick that was due when the displayed frame appeared.
   Tick displayed_due_tick_ = 0;
   Tick last_due_tick_ = 0;

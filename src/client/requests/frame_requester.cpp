@@ -17,7 +17,7 @@ TimePoint FrameRequester::send_requests(TimePoint now) {
   record_gaps(now);
   const PlayoutConditions conditions = update_conditions(now);
   const RequestTiming& timing = context_.playout.plan_timing(now, conditions);
-  protection_ = plan_protection(context_.settings.tuning, conditions, timing);
+  protection_ = plan_protection(context_.settings.tuning, conditions, timing, second_requests_.is_active(now));
   // On a slow uplink, the ticks between two updates leave at their deadlines, which a delayed downlink does not allow.
   const Duration lead = timing.pose_lead + (conditions.link.excess_delay > timing.downlink_margin / 2
                                                 ? get_tick_duration(context_.uplink.get_update_interval() - 1)
@@ -56,13 +56,10 @@ TimePoint FrameRequester::send_requests(TimePoint now) {
     resends_.postpone_requests(now);
   }
   const std::optional<Duration> overdue_time = protection_.overdue_time;
-  wake_time_ = std::min(
-      update_time,
-      overdue_time
-          ? resends_.request_resends(
-                now, std::array{is_source_unreachable(now) ? nullptr : attempts_.get_source(), attempts_.get_twin()},
-                lead, *overdue_time)
-          : never);
+  const std::array streams{is_source_unreachable(now) ? nullptr : attempts_.get_source(), attempts_.get_twin()};
+  wake_time_ =
+      std::min({update_time, overdue_time ? resends_.request_resends(now, streams, lead, *overdue_time) : never,
+                second_requests_.send_requests(now, streams, conditions)});
   return wake_time_;
 }
 

@@ -4,6 +4,7 @@
 #include "client/playout/loss_protection.h"
 #include "client/pose/pose_tracker.h"
 #include "client/requests/resend_requester.h"
+#include "client/requests/second_requester.h"
 
 namespace twinrender {
 
@@ -56,6 +57,7 @@ class FrameRequester {
   PoseTracker poses_;
   RequestLog requests_;
   ResendRequester resends_{context_, requests_};
+  SecondRequester second_requests_{context_, requests_, poses_};
 };
 
 }  // namespace twinrender

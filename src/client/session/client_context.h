@@ -66,6 +66,8 @@ struct ClientContext {
   std::uint32_t last_handshake_tag = 0;
   /// The latest tick whose pose FrameRequester has sent.
   Tick requested_tick = 0;
+  /// The second renderings that Presenter has displayed since SecondRequester last took this count.
+  int displayed_second_count = 0;
 
  private:
   void handle_status(TimePoint now, Stream& stream, StreamObservations& observations);

@@ -26,7 +26,7 @@ struct ReportResult {
 
 /// Submits one stream's frames to its decoder in the order of their references, and holds the pictures until their
 /// refresh.
-class DecodeQueue {
+class DecodeQueue : public std::enable_shared_from_this<DecodeQueue> {
  public:
   DecodeQueue(DecoderFactory& factory, std::size_t frame_size);
   DecodeQueue(const DecodeQueue&) = delete;

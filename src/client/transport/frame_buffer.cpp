@@ -32,14 +32,18 @@ std::optional<AssembledFrame> FrameBuffer::add_shard(TimePoint now, const FrameS
   if (!payload) {
     return std::nullopt;
   }
-  AssembledFrame assembled{.frame = {.header = {.tick = shard.tick},
+  AssembledFrame assembled{.frame = {.header = {.tick = shard.tick, .is_second_rendering = shard.is_second_rendering},
                                      .receive_time = now,
                                      .payload = std::move(*payload),
                                      .is_resent = shard.index >= shard.shard_count},
                            .first_shard_time = slot->first_shard_time};
   ReceivedFrame& frame = assembled.frame;
   WireReader reader(frame.payload);
-  reader(frame.header, assembled.status, frame.signature);
+  if (shard.is_second_rendering) {
+    reader(frame.header, frame.signature);
+  } else {
+    reader(frame.header, assembled.status, frame.signature);
+  }
   if (!reader.is_valid() || frame.header.state_tick > shard.tick ||
       shard.tick - frame.header.state_tick > prediction_tick_count_max) {
     return std::nullopt;

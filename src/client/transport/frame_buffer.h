@@ -21,7 +21,7 @@ struct ReceivedFrame {
 
 struct AssembledFrame {
   ReceivedFrame frame;
-  StreamStatus status;
+  StreamStatus status;  ///< A second rendering has none.
   TimePoint first_shard_time;
 };
 
@@ -35,6 +35,7 @@ class FrameBuffer {
 
   /// Returns RepeatedRequest::missing_shard_count, or 0 if the frame of tick is complete or no longer needed.
   [[nodiscard]] std::uint8_t count_missing_shards(Tick tick) const;
+  [[nodiscard]] std::size_t get_payload_size_max() const { return payload_size_max_; }
   void prefetch_slots() const { prefetch_span(std::span(slots_)); }
   /// Frees the frames up to tick and ignores their later shards.
   void discard_through(Tick tick) { discarded_tick_ = std::max(discarded_tick_, tick); }

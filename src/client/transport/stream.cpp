@@ -50,7 +50,11 @@ std::optional<StreamObservations> Stream::handle_datagram(TimePoint now, Mutable
                  [&](const FrameShard& shard) {
                    observations.shard = downlink_.record_shard(now, opened->packet_number, shard, link.excess_delay);
                    observations.shard->follows_loss = losses_.follows_gap(opened->packet_number);
-                   if (std::optional<AssembledFrame> assembled = frames_.add_shard(now, shard)) {
+                   if (shard.is_second_rendering) {
+                     if (second_chain_) {
+                       second_chain_->add_shard(now, shard);
+                     }
+                   } else if (std::optional<AssembledFrame> assembled = frames_.add_shard(now, shard)) {
                      observations.frame = std::move(assembled->frame);
                      observations.status = std::move(assembled->status);
                      status_time = assembled->first_shard_time;
@@ -86,6 +90,24 @@ void Stream::accept_frame(ReceivedFrame frame) {
                                                header.edge_delay_ms * 1ms, frame.is_resent};
   newest_tick_ = std::max(newest_tick_, header.tick);
   decode_queue_->add_frame(std::move(frame));
+}
+
+void Stream::send_second_request(SecondRequest request, const ClientSettings& settings, DecoderFactory& decoders) {
+  if (!second_chain_) {
+    second_chain_ =
+        std::make_unique<SecondChain>(decoders, settings.frame_format.get_frame_size(), frames_.get_payload_size_max());
+  }
+  request.feedback = {get_second_queue()->get_feedback()};
+  send_message(request);
+}
+
+DecodeQueue* Stream::find_queue(DecoderId decoder_id) const {
+  for (DecodeQueue* queue : get_queues()) {
+    if (queue != nullptr && queue->has_decoder() && queue->get_decoder_id() == decoder_id) {
+      return queue;
+    }
+  }
+  return nullptr;
 }
 
 void Stream::handle_decoder_progress() {

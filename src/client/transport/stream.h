@@ -3,8 +3,8 @@
 #include "client/api/client_settings.h"
 #include "client/rate/link_estimator.h"
 #include "client/rate/round_trip_estimator.h"
-#include "client/transport/decode_queue.h"
 #include "client/transport/loss_counter.h"
+#include "client/transport/second_chain.h"
 #include "protocol/environment.h"
 
 namespace twinrender {
@@ -62,6 +62,8 @@ class Stream {
                                                                   const LinkEstimate& link);
   /// Queues an observed frame for decoding.
   void accept_frame(ReceivedFrame frame);
+  /// Sends request with the feedback of the second renderings. The first call prepares for them.
+  void send_second_request(SecondRequest request, const ClientSettings& settings, DecoderFactory& decoders);
   void set_end(const StreamEnd& end) { end_ = end; }
   void send_message(const UplinkMessage& message);
   /// Sends a message that is not acknowledged several times, against loss.
@@ -98,6 +100,14 @@ class Stream {
   }
   /// Shared, since the stream may end while a frame is being decoded.
   [[nodiscard]] const std::shared_ptr<DecodeQueue>& get_decode_queue() const { return decode_queue_; }
+  /// Returns the queue of the second renderings, or null if none has been requested.
+  [[nodiscard]] DecodeQueue* get_second_queue() const {
+    return second_chain_ ? &second_chain_->get_decode_queue() : nullptr;
+  }
+  /// Returns both queues, of which the second may be null.
+  [[nodiscard]] std::array<DecodeQueue*, 2> get_queues() const { return {decode_queue_.get(), get_second_queue()}; }
+  /// Returns the queue that has the decoder, or null.
+  [[nodiscard]] DecodeQueue* find_queue(DecoderId decoder_id) const;
   [[nodiscard]] const DecoderFeedback& get_feedback() const { return decode_queue_->get_feedback(); }
   /// Returns the latest status. Its state_tick is 0 before the first.
   [[nodiscard]] const StreamStatus& get_status() const { return status_; }
@@ -130,6 +140,7 @@ class Stream {
   Bytes datagram_buffer_;
   FrameBuffer frames_;
   std::shared_ptr<DecodeQueue> decode_queue_;
+  std::unique_ptr<SecondChain> second_chain_;
   /// The newest frame that the instance has been told was not decoded.
   Tick reported_failure_tick_ = 0;
   LossCounter losses_;

@@ -38,6 +38,8 @@ class InstanceRenderer {
     }
   }
   [[nodiscard]] bool are_buffers_full() const { return in_flight_count_ == frames_in_flight_max; }
+  /// True if a further frame leaves a buffer, and room in the queue, for the next tick.
+  [[nodiscard]] bool has_spare_buffer() const { return in_flight_count_ + 1U < frames_in_flight_max && can_advance(); }
   /// Returns false if the renderer cannot take another live tick yet.
   [[nodiscard]] bool try_accept_tick() { return inline_renderer_ || slot_->try_accept_tick(); }
   /// take_completed_frame() returns header with the image.

@@ -4,14 +4,12 @@
 #include <future>
 #include <mutex>
 
+#include "client/decoding/synchronous_decoder.h"
 #include "protocol/errors.h"
 #include "protocol/stream_messages.h"
 
 namespace twinrender {
 namespace {
-
-/// A device may have only two hardware decoders.
-constexpr int stream_count_max = 2;
 
 /// Calls twinrender_decoder::destroy on other threads, one call at a time. A stream ends under the handle's lock,
 /// usually in twinrender_client_get_frame(), where a slow call would cost refreshes.
@@ -85,6 +83,9 @@ class ApplicationCodec final : public StreamCodec {
  public:
   explicit ApplicationCodec(const twinrender_decoder& callbacks) : callbacks_(callbacks) {}
 
+  /// factory owns this codec.
+  void set_factory(const DecoderFactory& factory) { factory_ = &factory; }
+
   [[nodiscard]] std::size_t get_encoded_size_max() const override { return frame_payload_size_max; }
   [[nodiscard]] bool is_lossless() const override { return callbacks_.is_lossless; }
   std::unique_ptr<StreamEncoder> create_encoder() override { throw InvariantError("a client does not encode"); }
@@ -95,17 +96,26 @@ class ApplicationCodec final : public StreamCodec {
     destructions_.add_stream();
     return std::make_unique<ApplicationDecoder>(callbacks_, destructions_);
   }
-  [[nodiscard]] bool can_create_decoder() const override { return destructions_.get_stream_count() < stream_count_max; }
+  [[nodiscard]] bool can_create_decoder() const override {
+    return destructions_.get_stream_count() < factory_->get_decoder_count_max();
+  }
 
  private:
   twinrender_decoder callbacks_;
+  const DecoderFactory* factory_ = nullptr;
   DestructionQueue destructions_{callbacks_.destroy};
 };
 
 }  // namespace
 
-std::unique_ptr<StreamCodec> adapt_application_decoder(const twinrender_decoder& callbacks) {
-  return std::make_unique<ApplicationCodec>(callbacks);
+std::unique_ptr<DecoderFactory> adapt_application_decoder(const twinrender_decoder& callbacks) {
+  auto owned_codec = std::make_unique<ApplicationCodec>(callbacks);
+  ApplicationCodec& codec = *owned_codec;
+  auto factory = std::make_unique<SynchronousDecoderFactory>(std::move(owned_codec));
+  // A device may have only two hardware decoders.
+  factory->set_decoder_count_max(decoder_count_min);
+  codec.set_factory(*factory);
+  return factory;
 }
 
 }  // namespace twinrender

@@ -1,5 +1,4 @@
 // The functions that create a handle with threads.
-#include "client/decoding/synchronous_decoder.h"
 #include "sdk/async_decoder.h"
 #include "sdk/threaded/application_decoder.h"
 #include "sdk/threaded/threaded_client.h"
@@ -21,9 +20,7 @@ twinrender_result twinrender_client_connect_with_decoder(const twinrender_settin
         settings->codec != nullptr || settings->decode_frame != nullptr) {
       throw ArgumentError{TWINRENDER_ERROR_INVALID_CODEC};
     }
-    return std::make_unique<ThreadedClient>(
-        *settings, std::move(converted),
-        std::make_unique<SynchronousDecoderFactory>(adapt_application_decoder(*decoder)));
+    return std::make_unique<ThreadedClient>(*settings, std::move(converted), adapt_application_decoder(*decoder));
   });
 }
 

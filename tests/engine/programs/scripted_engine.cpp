@@ -18,7 +18,7 @@ namespace {
 using namespace twinrender;
 
 /// The frame starts with the tick, the request count, the pose and the entities. Its last byte stays unwritten after a
-/// reset. The mask has the byte of index tick % 64.
+/// reset. The mask has the byte of index tick % 64. A second rendering has the request count 0.
 void echo_scene(const twinrender_request& request, std::uint64_t request_count) {
   std::uint8_t* output = request.frame;
   const auto append = [&](const auto& value) {
@@ -90,6 +90,8 @@ int main(int /*argc*/, char** argv) {  // NOLINT(bugprone-exception-escape): an 
     if (request.type == TWINRENDER_REQUEST_RENDER) {
       echo_scene(request, request_count);
       request.frame[frame_size - 1] = has_been_reset ? request.frame[frame_size - 1] : 77;
+    } else if (request.type == TWINRENDER_REQUEST_RENDER_AGAIN) {
+      echo_scene(request, 0);
     } else if (request.type == TWINRENDER_REQUEST_RESET) {
       request_count = 0;
       has_been_reset = true;

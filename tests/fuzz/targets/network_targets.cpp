@@ -224,14 +224,14 @@ std::vector<Bytes> create_uplink_seeds() {
   return create_scripts<UplinkMessage>(
       {update, last_update, InputBatch{1, {payload, payload}}, PoseHistory{{{}, {}}},
        ResendRequest{{{update.request}, {last_update.request, 1}}, 1h, 0, 255}, StreamRelease{true}, PathChallenge{1},
-       FrameFeedback{{20, 20, 21, 0}}, FrameFeedback{{0, 0, 0, 20}},
+       FrameFeedback{{20, 20, 21, 0}}, FrameFeedback{{0, 0, 0, 20}}, SecondRequest{20},
        AttemptSummary{.epoch = 2, .source_site_id = "\xFF", .switched_after = 1s, .flicker = 1}});
 }
 
 std::vector<Bytes> create_downlink_seeds() {
   const Bytes shard(100, 1);
   return create_scripts<DownlinkMessage>(
-      {FrameShard{30, 100, 1, 2, shard},
+      {FrameShard{30, 100, 1, 2, shard}, FrameShard{30, 100, 0, 1, shard, 0, 0, true},
        StreamStatus{.clock = {9, 1s}, .first_acknowledged_sequence = 1, .acknowledged_ticks = {5, 6}},
        SiteUpdate{1,
                   {0, 0},

@@ -1,0 +1,207 @@
+// Poses under added playout delay, in the simulator.
+#include "history/expect_guards.h"
+#include "radios/radio_fixture.h"
+#include "simulator/forwarding_game.h"
+
+namespace twinrender {
+namespace {
+
+/// The pose age of three ticks, and of a frame with the whole latency budget.
+constexpr double fresh_pose_age_ms = 53;
+constexpr double stale_pose_age_ms = 130;
+
+/// Returns a ride whose handovers get the whole latency budget, since its path is long.
+Scenario create_long_path_ride(std::size_t player_count, std::string codec_name = "") {
+  Scenario scenario = create_riders(player_count);
+  scenario.link = {.base_delay_ms = 7};
+  scenario.codec_name = std::move(codec_name);
+  scenario.client.should_verify_frames = true;
+  return scenario;
+}
+
+/// Returns players who stand at one site, and who learn within 3 s that their radios stall.
+Scenario create_stalling_players(std::size_t player_count) {
+  Scenario scenario = create_street(1, 12);
+  scenario.warmup_s = 6;
+  scenario.link.stall_ms = 70;
+  add_players(scenario, player_count, 0, 0);
+  return scenario;
+}
+
+/// The creatures with another profile, and with a hook that follows each rendering.
+class ModifiedCreatures final : public ForwardingGame {
+ public:
+  ModifiedCreatures() : ForwardingGame(get_creatures_game()) {}
+
+  [[nodiscard]] const GameProfile& get_profile() const override { return profile; }
+  [[nodiscard]] std::unique_ptr<Renderer> create_renderer(const RendererSettings& settings) const override {
+    return std::make_unique<HookedRenderer>(*this, settings);
+  }
+
+  GameProfile profile = get_creatures_game().get_profile();
+  std::function<void(const std::string& site_id, const Scene&, MutableByteView frame)> frame_hook = [](auto&&...) {};
+  mutable std::size_t second_rendering_count = 0;
+
+ private:
+  class HookedRenderer final : public Renderer {
+   public:
+    HookedRenderer(const ModifiedCreatures& game, const RendererSettings& settings)
+        : game_(game), site_id_(settings.site_id), renderer_(game.get_game().create_renderer(settings)) {}
+
+    void advance(const Scene& scene) override { renderer_->advance(scene); }
+    void render(const Scene& scene, MutableByteView frame) override {
+      if (scene.is_second_rendering) {
+        ++game_.second_rendering_count;
+        EXPECT_EQ(state_ticks_.at(scene.tick), scene.state_tick);
+      } else {
+        state_ticks_[scene.tick] = scene.state_tick;
+      }
+      renderer_->render(scene, frame);
+      game_.frame_hook(site_id_, scene, frame);
+    }
+
+   private:
+    const ModifiedCreatures& game_;
+    std::string site_id_;
+    std::unique_ptr<Renderer> renderer_;
+    std::map<api::Tick, api::Tick> state_ticks_;
+  };
+};
+
+class SecondRenderingCodec : public testing::TestWithParam<std::string> {};
+
+TEST_P(SecondRenderingCodec, keeps_poses_fresh_through_a_handover_with_the_whole_budget) {
+  Scenario scenario = create_long_path_ride(GetParam() == "h264" ? 3 : 10, GetParam());
+  scenario.frame_scale = GetParam() == "h264" ? 2 : 1;
+  scenario.bitrate_kbit_per_s = 1000;
+  const Evaluation evaluation = run_scenario(scenario, get_creatures_game());
+  expect_handovers_without_freeze(evaluation, scenario.players.size());
+  EXPECT_LE(evaluation.get_figure("pose_age_p99_ms").value(), fresh_pose_age_ms);
+  EXPECT_LE(evaluation.get_figure("handover_pose_age_p99_ms").value(), fresh_pose_age_ms);
+  EXPECT_LE(evaluation.get_figure("flicker_p99").value(), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Codecs, SecondRenderingCodec, testing::Values("inter", "tile", "h264"));
+
+TEST(SecondRendering, works_with_pooled_renderers) {
+  ModifiedCreatures game;
+  game.profile.has_inline_renderers = false;
+  const Evaluation evaluation = run_scenario(create_long_path_ride(4), game);
+  expect_handovers_without_freeze(evaluation, 4);
+  EXPECT_LE(evaluation.get_figure("handover_pose_age_p99_ms").value(), fresh_pose_age_ms);
+}
+
+TEST(SecondRendering, never_reaches_a_game_that_has_not_declared_it) {
+  ModifiedCreatures game;
+  game.profile.has_second_rendering = false;
+  const Evaluation evaluation = run_scenario(create_long_path_ride(4), game);
+  expect_handovers_without_freeze(evaluation, 4);
+  EXPECT_EQ(game.second_rendering_count, 0);
+  EXPECT_GE(evaluation.get_figure("handover_pose_age_p99_ms").value(), stale_pose_age_ms);
+}
+
+TEST(SecondRendering, is_not_requested_on_the_reference_link) {
+  const ModifiedCreatures game;
+  expect_handovers_without_freeze(run_scenario(create_riders(10), game), 10);
+  EXPECT_EQ(game.second_rendering_count, 0);
+}
+
+TEST(SecondRendering, of_a_defective_twin_fails_the_gate) {
+  ModifiedCreatures game;
+  game.frame_hook = [](const std::string& site_id, const Scene& scene, MutableByteView frame) {
+    if (site_id == "s2" && scene.is_second_rendering) {
+      std::ranges::fill(frame.first(2048), 0);
+    }
+  };
+  Scenario scenario = create_long_path_ride(2);
+  scenario.link.loss_percent = 0;
+  const Evaluation evaluation = run_scenario(scenario, game);
+  EXPECT_EQ(evaluation.get_figure("handover_count"), 0);
+  EXPECT_GE(evaluation.get_figure("handover_cancelled_count"), 2);
+}
+
+TEST(SecondRendering, keeps_the_order_and_exact_frames_under_heavy_loss) {
+  Scenario scenario = create_long_path_ride(8);
+  scenario.link = {
+      .base_delay_ms = 12, .jitter_ms = 3, .loss_percent = 8, .loss_burst_packets = 4, .duplicate_percent = 5};
+  const ModifiedCreatures game;
+  const Evaluation evaluation = run_scenario(scenario, game);
+  expect_order_and_inputs_intact(evaluation);
+  EXPECT_EQ(evaluation.violations.get_entry(Promise::frames).count, 0);
+  EXPECT_EQ(evaluation.get_figure("frames_verified"), evaluation.get_figure("frames_displayed"));
+  EXPECT_GT(game.second_rendering_count, evaluation.get_figure("frames_displayed").value() / 2);
+  EXPECT_LE(evaluation.get_figure("pose_age_p50_ms").value(), 70);
+}
+
+TEST(SecondRendering, yields_to_first_renderings_and_admissions_on_a_full_edge) {
+  const auto run_players = [](std::size_t player_count, bool has_second_rendering) {
+    ModifiedCreatures game;
+    game.profile.has_second_rendering = has_second_rendering;
+    // One worker has room for about 13 sessions.
+    game.profile.expected_frame_cost_us = 1000;
+    Scenario scenario = create_stalling_players(player_count);
+    scenario.duration_s = 16;
+    for (ScenarioPlayer& player : scenario.players) {
+      player.waypoints.back().time_s = scenario.duration_s;
+    }
+    // The last two join once the others use second renderings.
+    for (ScenarioPlayer& player : std::span(scenario.players).last(2)) {
+      player.waypoints.front().time_s = player.taps.front().start_s = 5;
+    }
+    scenario.warmup_s = 10;
+    return run_scenario(scenario, game,
+                        {.configure_edge = [](std::size_t, EdgeSettings& edge) { edge.worker_count = 1; }});
+  };
+  EXPECT_LE(run_players(4, true).get_figure("pose_age_p50_ms").value(), fresh_pose_age_ms);
+  const Evaluation expected = run_players(11, false);
+  const Evaluation evaluation = run_players(11, true);
+  EXPECT_TRUE(have_promises_held(evaluation));
+  EXPECT_EQ(evaluation.get_figure("join_refusal_count"), expected.get_figure("join_refusal_count"));
+  EXPECT_LE(evaluation.get_figure("missed_refresh_count"), expected.get_figure("missed_refresh_count"));
+}
+
+TEST(SecondRendering, is_not_requested_on_a_downlink_without_room) {
+  Scenario scenario = create_stalling_players(4);
+  scenario.link.bandwidth_kbit_per_s = 700;
+  const ModifiedCreatures game;
+  const Evaluation evaluation = run_scenario(scenario, game);
+  EXPECT_GT(evaluation.get_figure("pose_age_p50_ms").value(), fresh_pose_age_ms);
+  EXPECT_LT(game.second_rendering_count, evaluation.get_figure("frames_displayed").value() / 10);
+}
+
+TEST(Reprojection, follows_the_head_between_frames_and_through_a_freeze) {
+  for (const int rate_hz : {60, 72, 90}) {
+    SCOPED_TRACE(rate_hz);
+    Scenario scenario = create_street(1, 4);
+    add_player(scenario, 0, 0);
+    scenario.reprojection = ViewProjection::equirectangular;
+    scenario.link_events = {{.start_s = 2, .end_s = 2.3, .is_stall = true}};
+    const Duration refresh_interval = Duration(1s) / rate_hz;
+    SimulatedCluster cluster(scenario, get_creatures_game(),
+                             {.configure_player = [&](std::size_t, PlayerOptions& options) {
+                               options.refresh_interval = refresh_interval;
+                             }});
+    ASSERT_TRUE(run_until_frame(cluster, 2s));
+    SimulatedDevice& device = cluster.get_player("p1");
+    std::optional<Reprojection> previous;
+    int turn_count = 0;
+    while (cluster.get_time() < 3900ms) {
+      cluster.advance_time(refresh_interval);
+      const Reprojection current =
+          device.get_client().get_reprojection(device.read_clock(), device.read_clock()).value();
+      if (previous && current.pose.yaw != previous->pose.yaw) {
+        ++turn_count;
+        EXPECT_LT(std::abs(static_cast<std::int16_t>(current.pose.yaw - previous->pose.yaw)), 16384 * 2 / rate_hz);
+      }
+      previous = current;
+    }
+    cluster.run_to_end();
+    const Evaluation evaluation = cluster.evaluate_run();
+    EXPECT_GT(turn_count, evaluation.get_figure("frames_displayed").value() * rate_hz / 60 / 2);
+    EXPECT_GE(evaluation.get_figure("missed_refresh_count").value(), 10);
+    EXPECT_LE(evaluation.get_figure("displayed_view_error_p99_deg").value(), 0.1);
+  }
+}
+
+}  // namespace
+}  // namespace twinrender
