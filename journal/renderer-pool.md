@@ -66,8 +66,7 @@ fence of 4 ms cost 17% of the frames.
 
 ## Open
 
-If pooled renderers overload their cores or their device, all sessions are late until frame rates are lowered, after 1.1 s
-(`AsyncFrames.known_issue_a_sudden_overload`). One controller on the deadline margin should replace `EncodingPacer`, `CpuPacer` and the detectors.
+[The CPU controller](cpu-controller.md) handles pooled renderers that overload their cores or their device.
 Encoders still run, and are created and destroyed, on the worker, since a `StreamCodec` belongs to one thread. `simulate` uses only inline renderers.
 
 ## Results

@@ -124,7 +124,6 @@ void SimulatedEdge::answer_handshakes(TimePoint now) {
 void SimulatedEdge::run_worker(std::size_t worker_index, TimePoint now) {
   Worker& worker = workers_[worker_index];
   datagram_cost_sum_ = advance_cost_sum_ = send_delay_ = {};
-  Duration probe_time{};
   if (now >= worker.poll_time) {
     worker.poll_time += ((now - worker.poll_time) / settings_.poll_interval + 1) * settings_.poll_interval;
     for (auto& [source, datagram] : worker.socket) {
@@ -136,8 +135,6 @@ void SimulatedEdge::run_worker(std::size_t worker_index, TimePoint now) {
       answer_handshakes(now);
       node_->poll(now, read_wall_clock_s());
       follow_spare_targets();
-      probe_time = std::chrono::round<Duration>(node_->get_probe_load() * settings_.poll_interval);
-      host_.record_probe_time(probe_time);
     }
   }
   const auto get_wall_time = [&](Duration cpu_time) { return std::chrono::round<Duration>(cpu_time / cpu_share_); };
@@ -157,8 +154,8 @@ void SimulatedEdge::run_worker(std::size_t worker_index, TimePoint now) {
   const Duration busy_time =
       render_time * static_cast<std::int64_t>(sent_count) + get_wall_time(datagram_cost_sum_ + advance_cost_sum_);
   node_->record_busy_time(worker_index, busy_time);
-  if (const Duration throttled_time = host_.use_cpu(get_context().scheduler.get_time(),
-                                                    probe_time + std::chrono::round<Duration>(busy_time * cpu_share_));
+  if (const Duration throttled_time =
+          host_.use_cpu(get_context().scheduler.get_time(), std::chrono::round<Duration>(busy_time * cpu_share_));
       throttled_time > Duration{}) {
     stall(throttled_time);
   }

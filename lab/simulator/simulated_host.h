@@ -40,7 +40,6 @@ class SimulatedHost {
   }
 
   void record_handshake_time(Duration time) { sample_.handshake_time += time; }
-  void record_probe_time(Duration time) { sample_.probe_time += time; }
 
   /// Returns how long the datagram waits in the interface's queue, or nothing if the queue is full.
   [[nodiscard]] std::optional<Duration> enqueue_datagram(Duration now, std::size_t size) {

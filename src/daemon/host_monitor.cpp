@@ -44,7 +44,6 @@ HostSample HostMonitor::take_sample() const {
       .link_bytes_per_s = payload_bytes_per_mbit * link_mbit_per_s_.value_or(std::numeric_limits<double>::infinity())};
   for (const WorkerLoop& worker : workers) {
     const UdpCounters counters = worker.get_socket().get_counters();
-    sample.probe_time += worker.get_probe_time();
     sample.receive_drop_count += counters.receive_drop_count;
     sample.overflow_byte_count += counters.overflow_byte_count;
     sample.queued_byte_count += counters.queued_byte_count;

@@ -220,7 +220,7 @@ std::string EdgeMetrics::format_metrics(const EdgeStatus& status) const {
        {"edge_loading_renderers", statistics.loading_renderer_count, "Renderers that load or reset."},
        {"edge_overdue_renderers", statistics.overdue_renderer_count, "Renderers whose call may never return."},
        {"edge_renderer_memory_bytes", statistics.renderer_memory_bytes, "As reported, or of child processes."},
-       {"edge_slow_score", statistics.slow_score, "Recent late deliveries and stalls. The edge is slow from 3.5 on."},
+       {"edge_slow_score", statistics.slow_score, "Recent late deliveries. The edge is slow from 3.5 on."},
        {"edge_slow_periods_total", statistics.slow_period_count, "Changes from healthy to slow."},
        {"edge_instances", statistics.instance_count, "Served sessions, twins and reservations."},
        {"edge_frozen_sessions", status.count_frozen_sessions(), "Sessions without frames for lack of a feed."},

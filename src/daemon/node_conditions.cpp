@@ -3,7 +3,7 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
-#include "edge/admission/health_monitor.h"
+#include "edge/admission/delivery_failure.h"
 #include "runtime/address_text.h"
 
 namespace twinrender {

@@ -38,18 +38,11 @@ void WorkerLoop::run(EdgeNode& node, const std::stop_token& stop_token, const st
       continue;
     }
     const TimePoint now = Clock::now();
-    if (!poll_site && now - activity_time_ > idle_threshold && !node.get_admission().has_inferred_quota()) {
+    if (!poll_site && now - activity_time_ > idle_threshold) {
       socket_->wait_for_datagram(std::min((now - activity_time_) / 10, idle_timeout_max));
     } else {
       // A pass that overruns a poll time must not omit that poll, or datagrams would wait for two intervals.
       const TimePoint poll_time = start_time + poll_interval - (start_time - origin) % poll_interval;
-      const Duration idle_time = std::max(poll_time - now, Duration{});
-      if (const double probe_share = node.get_admission().get_probe_idle_share(); probe_share > 0) {
-        const auto probe_time = std::chrono::round<Duration>(probe_share * idle_time);
-        probe_ns_.add(probe_time.count());
-        while (Clock::now() < now + probe_time) {
-        }
-      }
       wait_for_poll(node, poll_time);
     }
   }

@@ -31,8 +31,6 @@ class WorkerLoop final : public DatagramSender {
   [[nodiscard]] std::uint64_t count_dropped_datagrams() const;
   [[nodiscard]] const UdpSocket& get_socket() const { return *socket_; }
   [[nodiscard]] UdpSocket& get_socket() { return *socket_; }
-  /// Returns the total. Thread-safe.
-  [[nodiscard]] Duration get_probe_time() const { return Duration(probe_ns_.get_value()); }
   /// Returns the total. Only the loop's thread may call it.
   [[nodiscard]] Duration get_handshake_time() const { return handshake_time_; }
 
@@ -55,7 +53,6 @@ class WorkerLoop final : public DatagramSender {
   std::size_t batch_frame_count_ = 1;
   TimePoint next_handshake_time_;
   Duration handshake_time_{};
-  Counter probe_ns_;
   WakeSignal completion_signal_;
   /// Of the last datagram or frame.
   TimePoint activity_time_;

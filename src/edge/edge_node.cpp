@@ -65,7 +65,9 @@ EdgeNode::EdgeNode(TimePoint now, EdgeSettings settings, const Game& game,
 
 void EdgeNode::poll(TimePoint now, std::int64_t now_unix_s) {
   handshake_server_.set_wall_clock(now_unix_s);
-  load_sampler_.record_poll(now);
+  if (const Duration length = load_sampler_.record_poll(now); length > Duration{}) {
+    site_admission_.record_stall({now, length, host_->read_cpu_time()});
+  }
   stalls_.record_poll(now);
   for (const Command& command : exchange_.commands.take_all()) {
     feed_.submit_command(command);
@@ -139,11 +141,12 @@ bool EdgeNode::try_accept_pending_sites() {
 
 void EdgeNode::run_maintenance(TimePoint now) {
   for (const auto& [session_id, freeze] : exchange_.network_freezes.take_all()) {
-    site_admission_.get_lateness_meter().record_freeze(session_id, freeze);
+    freeze_quorum_.record_freeze(now, session_id, freeze);
   }
-  site_admission_.regulate_load(
-      now, load_sampler_.take_sample(now - std::exchange(maintenance_time_, now), host_->take_sample()));
-  site_admission_.configure_pacer(cpu_pacer_);
+  LoadSample sample = load_sampler_.take_sample(now - std::exchange(maintenance_time_, now), host_->take_sample());
+  sample.network_stall_time = freeze_quorum_.take_shared_delay(now, table_.get_size());
+  site_admission_.regulate_load(now, std::move(sample));
+  site_admission_.configure_pacer(now, cpu_pacer_);
   lag_monitor_.sample_lag(now);
   handshake_server_.discard_old_refusals(now);
   table_.reconcile_instances(now, view_);
@@ -152,7 +155,7 @@ void EdgeNode::run_maintenance(TimePoint now) {
   }
   for (const ReportedStall& stall : exchange_.reported_stalls.take_all()) {
     stalls_.add_report(now, stall);
-    site_admission_.get_lateness_meter().record_gap(stall.session_id, stall.report);
+    freeze_quorum_.record_gap(now, stall.session_id, stall.report);
   }
   if (const auto report = stalls_.take_command(now, view_.get_state_tick())) {
     feed_.submit_command(*report);

@@ -2,6 +2,7 @@
 
 #include "edge/admission/load_sampler.h"
 #include "edge/site_admission.h"
+#include "edge/stalls/freeze_quorum.h"
 #include "edge/stalls/stall_aggregator.h"
 
 namespace twinrender {
@@ -42,10 +43,7 @@ class EdgeNode {
     workers_.set_host(host);
     load_sampler_.set_baseline(host.take_sample());
   }
-  /// Any worker may call its thread-safe functions.
   [[nodiscard]] const SiteAdmission& get_admission() const { return site_admission_; }
-  /// Returns the cores that the workers together should spend in a busy loop. See QuotaDetector.
-  [[nodiscard]] double get_probe_load() const { return site_admission_.get_probe_load(); }
   /// Returns the share of worker 0's time that handshakes may take.
   [[nodiscard]] double get_handshake_load() const { return site_admission_.get_handshake_load(); }
 
@@ -106,6 +104,7 @@ class EdgeNode {
   EdgeHost unlimited_host_;
   EdgeHost* host_ = &unlimited_host_;
   CpuPacer cpu_pacer_;
+  FreezeQuorum freeze_quorum_;
   TimePoint maintenance_time_;
   LoadSampler load_sampler_{workers_, settings_.poll_interval};
   TimePoint load_sample_time_;

@@ -22,7 +22,7 @@ struct EdgeStatistics {
   std::uint32_t capacity = 0;                ///< The lower of max_sessions and what the measured cost allows.
   std::string capacity_limit;                ///< See CapacityEstimate::limit_name.
   std::uint32_t limited_instance_count = 0;  ///< Instances whose frame rate the edge has lowered.
-  std::uint32_t blocked_worker_count = 0;    ///< See WorkerRegulator::is_blocked().
+  std::uint32_t blocked_worker_count = 0;    ///< See CpuController::count_blocked_workers().
   /// The RendererPool's spare renderers, and those whose load or destruction may never end.
   std::uint32_t ready_renderer_count = 0;
   std::uint32_t loading_renderer_count = 0;
@@ -30,7 +30,7 @@ struct EdgeStatistics {
   bool is_awaiting_renderers = false;       ///< The pool has yet to fill its reserve for the first time.
   std::uint64_t renderer_memory_bytes = 0;  ///< As reported, or of their child processes.
   std::string slow_cause;                   ///< One of slow_cause_names, or empty while the edge is healthy.
-  double slow_score = 0;                    ///< See HealthMonitor::get_score().
+  double slow_score = 0;                    ///< See ServerRating::get_score().
   std::uint64_t slow_period_count = 0;
   std::uint64_t rendered_frame_count = 0;
   std::uint64_t predicted_frame_count = 0;

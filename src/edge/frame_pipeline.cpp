@@ -70,7 +70,7 @@ TickOutcome FramePipeline::run_tick(TimePoint now, Duration wait_time) {
   const Tick first_tick = get_pending_tick();
   schedule_.skip_late_ticks(now, context_.poll_interval);
   const PendingFrame pending = schedule_.get_pending_frame();
-  if (wait_time > wait_time_max) {
+  if (wait_time > wait_time_max && !record_.is_on_trial) {
     context_.lateness_end_time = now + lateness_memory;
     context_.counters.missed_ticks.add(std::max(pending.tick, first_tick) - first_tick +
                                        (schedule_.is_too_late(now) ? 1 : 0));
@@ -159,7 +159,7 @@ bool FramePipeline::try_accept_tick() {
 
 std::optional<CompletedFrame> FramePipeline::take_completed_frame(TimePoint now) {
   std::optional<CompletedFrame> frame = renderer_ ? renderer_->take_completed_frame(now) : std::nullopt;
-  if (frame) {
+  if (frame && !record_.is_on_trial) {
     frame_count_ += frame->header.is_second_rendering ? 0 : 1;
     const bool should_grant = frame_count_ > ungranted_frame_count || record_.role != StreamRole::twin;
     frame->header.is_granted = should_grant && record_.try_grant();

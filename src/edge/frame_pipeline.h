@@ -55,7 +55,7 @@ class FramePipeline {
     PendingFrame frame = schedule_.get_pending_frame();
     frame.role = record_.role;
     frame.is_rate_limited = record_.frame_rate_max < ticks_per_second;
-    frame.is_established = frame_count_ > 0 || record_.is_recovery;
+    frame.is_established = frame_count_ > 0 || (record_.is_recovery && !record_.is_on_trial);
     // The tick waits for a frame buffer, and is refused shortly before it would be skipped.
     if (renderer_ && renderer_->are_buffers_full() && frame.deadline != never) {
       frame.has_pose = false;

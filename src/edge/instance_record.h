@@ -29,6 +29,8 @@ struct InstanceRecord {
 
   std::atomic<InstanceState> state = InstanceState::reserved;
   std::atomic<StreamRole> role = StreamRole::replacement;
+  /// Its frames test a CPU limit, and are not sent until they have passed. See CpuSupply.
+  std::atomic<bool> is_on_trial = false;
   std::atomic<bool> should_leave = false;
   std::atomic<bool> should_evacuate = false;
   std::atomic<std::uint8_t> frame_rate_max = ticks_per_second;

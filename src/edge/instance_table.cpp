@@ -203,6 +203,16 @@ void InstanceTable::drop_newest_twin() {
   }
 }
 
+void InstanceTable::end_trials(bool have_passed) {
+  for (auto entry = entries_.begin(); entry != entries_.end();) {
+    InstanceRecord& record = *entry->second.record;
+    if (have_passed) {
+      store_if_changed(record.is_on_trial, false);
+    }
+    entry = record.is_on_trial && !record.has_ended() ? remove_entry(entry) : std::next(entry);
+  }
+}
+
 void InstanceTable::end_instances_of_key(std::uint32_t token_key_id) {
   for (const auto& [key, entry] : entries_) {
     if (entry.record->token_key_id == token_key_id) {
@@ -261,7 +271,8 @@ std::size_t InstanceTable::limit_frame_rates(const FrameRateLimit& limit,
   std::vector<const Entry*> candidates;
   for (const auto& [key, entry] : entries_) {
     const StreamRole role = entry.record->role;
-    if (entry.reservation && role != StreamRole::twin && role != StreamRole::handing_over) {
+    if (entry.reservation && role != StreamRole::twin && role != StreamRole::handing_over &&
+        !entry.record->is_on_trial) {
       candidates.push_back(&entry);
     } else {
       store_if_changed(entry.record->frame_rate_max, ticks_per_second);

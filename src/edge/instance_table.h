@@ -2,7 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "edge/admission/frame_rate_limiter.h"
+#include "edge/admission/frame_rate_limit.h"
 #include "edge/admission/reservation.h"
 #include "edge/edge_view.h"
 #include "edge/instance_record.h"
@@ -49,6 +49,8 @@ class InstanceTable {
   /// If the state ends a pause of the feed, it repeats the pending attaches at once, since a failover has lost them.
   void handle_new_state(TimePoint now, const EdgeView& view);
   void drop_newest_twin();
+  /// Lets the instances on trial send frames, or ends them.
+  void end_trials(bool have_passed);
   void end_instances_of_key(std::uint32_t token_key_id);
   [[nodiscard]] bool has_instance_of_key(std::uint32_t token_key_id) const;
   /// Asks up to count more clients to hand over.

@@ -237,7 +237,9 @@ bool RenderInstance::send_completed_frame(TimePoint now, TimePoint start_time) {
       work_time_ms_ = work_times_.add_sample(work_time);
       return get_status(now + work_time);
     });
-    if (frame->header.is_second_rendering) {
+    if (record_->is_on_trial) {
+      send_status(now);
+    } else if (frame->header.is_second_rendering) {
       downlink_.send_second_frame(now + get_work_time(), frame->header.tick, payload);
     } else {
       downlink_.send_frame(now + get_work_time(), frame->header.tick, payload);

@@ -40,11 +40,10 @@ std::size_t take_due_count(double& credit, double amount, std::size_t count_max)
 SiteAdmission::SiteAdmission(const Site& site)
     : site_(site),
       estimator_(site.settings, site.profile),
-      policy_(site.table.get_reservation_pool(), {}),
-      worker_regulators_(site.settings.worker_count,
-                         {get_expected_worker_cost_s(site.settings, site.profile), site.settings.utilization_max}) {
+      controller_(site.settings, site.profile, estimator_, site.table.get_reservation_pool()),
+      policy_(site.table.get_reservation_pool(), {}) {
   CapacityEstimate capacity = estimator_.get_estimate();
-  capacity.placeable_instance_count_max = update_worker_capacities();
+  capacity.placeable_instance_count_max = static_cast<std::uint32_t>(controller_.update_worker_capacities());
   policy_.set_capacity(capacity);
 }
 
@@ -54,12 +53,11 @@ void SiteAdmission::handle_overflow(TimePoint now, AttemptKind kind) {
     return;
   }
   policy_.claim_headroom(now, kind);
-  estimator_.reset_probe_backoff();
-  estimator_.request_quota_retest(kind == AttemptKind::recovery);
+  controller_.request_trial(now, kind);
   // A failed test of the link costs every resident frames, so a join does not repeat it.
   const bool is_recurring = std::isfinite(estimator_.get_link_speed().get_recurring_bytes_per_s());
   if ((kind == AttemptKind::recovery || !is_recurring) && estimator_.try_discard_link_speed()) {
-    frame_rate_limiter_ = {};
+    controller_.discard_capacity_history();
   }
 }
 
@@ -85,10 +83,7 @@ SiteStatus SiteAdmission::get_site_status(TimePoint now, bool is_overflow_join) 
 }
 
 std::uint16_t SiteAdmission::get_lateness_ms() const {
-  if (!site_.settings.is_admission_enabled) {
-    return 0;
-  }
-  return health_.get_slow_cause() ? lateness_max_ms : lateness_.get_lateness_ms();
+  return site_.settings.is_admission_enabled ? rating_.get_lateness_ms() : 0;
 }
 
 std::variant<Admission, Refusal> SiteAdmission::decide_attach(TimePoint now, const SessionCredentials& credentials,
@@ -102,6 +97,9 @@ std::variant<Admission, Refusal> SiteAdmission::decide_attach(TimePoint now, con
         refusal ? std::nullopt : policy_.try_reserve(now, request.kind, request.source_pressure, is_overflow_join);
     if (!reservation) {
       ++refused_count_;
+      if (!refusal && request.kind == AttemptKind::handover) {
+        controller_.request_trial(now, request.kind);
+      }
       return refusal.value_or(Refusal{AttemptReason::no_capacity, refusal_retry_delay});
     }
     record = start_instance(now, credentials, address, std::move(request), std::move(*reservation));
@@ -202,6 +200,8 @@ const InstanceRecord* SiteAdmission::start_instance(TimePoint now, const Session
   record->token_key_id = credentials.token.key_id;
   record->address = address;
   record->admission_time = now;
+  record->is_on_trial = is_trial_running_;
+  controller_.extend_trial(now);
   record->is_recovery = request.kind == AttemptKind::recovery;
   record->role = request.kind == AttemptKind::handover ? StreamRole::twin : StreamRole::replacement;
   if (site_.renderer_pool != nullptr) {
@@ -215,41 +215,44 @@ const InstanceRecord* SiteAdmission::start_instance(TimePoint now, const Session
   return record.get();
 }
 
-void SiteAdmission::record_sample(TimePoint now, LoadSample sample) {
+void SiteAdmission::excuse_feed_outage(TimePoint now, LoadSample& sample) {
   // In an outage of the logic tier, frames wait for their state until their deadline, and every client probes. That
-  // makes all servers late at once, and says nothing about this one. The server's own stall is no such outage.
+  // makes all servers late at once. The server's own stall is no such outage.
   if (!site_.lag_monitor.is_current(now - sample.stall_time)) {
     feed_lag_time_ = now;
   }
-  const bool is_feed_settling = now - feed_lag_time_ < feed_settling_time;
-  if (is_feed_settling) {
-    sample.work.missed_tick_count = sample.host.receive_drop_count = 0;
+  if (now - feed_lag_time_ < feed_settling_time) {
+    sample.work.missed_tick_count = sample.renderer_work.missed_tick_count = sample.host.receive_drop_count = 0;
   }
-  // A saturated host delays its feed too, so its stalls still count among siblings.
-  lateness_.record_sample(sample, site_.table.get_size());
-  sample.stall_time = is_feed_settling ? Duration{} : sample.stall_time;
-  health_.record_sample(sample, estimator_.is_pacing_ineffective());
+}
+
+void SiteAdmission::update_capacity(TimePoint now, LoadSample& sample) {
   sample.has_arrival_burst = recent_arrival_count_ > arrival_burst_share * static_cast<double>(site_.table.get_size());
   recent_arrival_count_ /= 1 + to_seconds(sample.interval) / to_seconds(arrival_time_constant);
   if (site_.lag_monitor.can_render(now)) {
-    estimator_.record_sample(sample, health_.has_heavy_loss());
+    controller_.measure_capacity(now, sample);
     has_estimator_sample_ = true;
-    has_inferred_quota_ = estimator_.has_inferred_quota();
-    if (worker_regulators_.size() > 1) {
-      record_worker_samples(now, sample);
-    }
   }
-  probe_idle_share_ = site_.lag_monitor.can_render(now) ? estimator_.get_probe_idle_share() : 0;
-}
-
-void SiteAdmission::record_worker_samples(TimePoint now, const LoadSample& sample) {
-  for (std::size_t index = 0; index < worker_regulators_.size(); ++index) {
-    const LoadSample worker_sample{.interval = sample.interval,
-                                   .work = sample.worker_work.at(index),
-                                   .host = {.handshake_time = index == 0 ? sample.host.handshake_time : Duration{}}};
-    worker_regulators_[index].record_sample(now, worker_sample,
-                                            site_.table.get_reservation_pool().get_reservation_count(index));
+  for (std::size_t index = 0; index < site_.settings.worker_count; ++index) {
+    controller_.record_game_calls(index,
+                                  site_.workers.get_worker(index).get_counters().game_call_transitions.get_value());
   }
+  const TrialState state = controller_.get_supply().get_trial_state();
+  if (std::exchange(is_trial_running_, state == TrialState::running) && !is_trial_running_) {
+    site_.table.end_trials(state == TrialState::passed);
+  }
+  CapacityEstimate capacity = estimator_.get_estimate();
+  capacity.placeable_instance_count_max = static_cast<std::uint32_t>(controller_.update_worker_capacities());
+  capacity.is_saturated |= controller_.get_edge_margin().is_overloaded();
+  reserve_link_slack(now, capacity);
+  policy_.set_capacity(capacity);
+  // The speed of a shaped link shows only once the admitted sessions exceed it.
+  controller_.regulate_load(
+      now, sample,
+      {.instance_count = site_.table.get_size(),
+       .capacity = capacity.overload_instance_count_max,
+       .excess_count = policy_.get_excess_count(),
+       .is_overadmitted = !site_.settings.is_admission_enabled || capacity.limit_name == "egress"});
 }
 
 void SiteAdmission::regulate_load(TimePoint now, LoadSample sample) {
@@ -266,75 +269,39 @@ void SiteAdmission::regulate_load(TimePoint now, LoadSample sample) {
   sample.host.overflow_byte_count = std::max(
       sample.host.overflow_byte_count,
       static_cast<std::uint64_t>(congestion_.get_overflow_share() * static_cast<double>(sample.work.sent_byte_count)));
-  record_sample(now, sample);
-  for (std::size_t index = 0; index < worker_regulators_.size(); ++index) {
-    worker_regulators_[index].record_game_calls(
-        site_.workers.get_worker(index).get_counters().game_call_transitions.get_value());
-  }
-  evacuate_sessions();
   if (find_delivery_failure(sample) == SlowCause::egress) {
     egress_failure_time_ = now;
   }
-  CapacityEstimate capacity = estimator_.get_estimate();
-  capacity.placeable_instance_count_max = update_worker_capacities();
-  limit_frame_rates(sample.interval, capacity);
-  rate_limit_time_ = frame_rate_limit_.instance_count > 0 ? now : rate_limit_time_;
-  capacity.is_saturated |= frame_rate_limit_.instance_count > 0 || health_.is_failing();
-  reserve_link_slack(now, capacity);
-  policy_.set_capacity(capacity);
-  const std::size_t excess_count = policy_.get_excess_count();
-  if (excess_count > 0) {
+  excuse_feed_outage(now, sample);
+  update_capacity(now, sample);
+  rating_.record_sample(now, sample, controller_.get_supply().get_measurement_time() > now - sample.interval);
+  evacuate_sessions(now);
+  limit_frame_rates();
+  rate_limit_time_ = controller_.get_edge_margin().get_frame_rate_limit().instance_count > 0 ? now : rate_limit_time_;
+  if (policy_.get_excess_count() > 0) {
     table.drop_newest_twin();
   }
-  overload_.record_sample(now, sample.interval, excess_count > 0 || health_.is_failing());
   if (drain_rate_) {
     table.request_departures(
         take_due_count(departure_credit_, *drain_rate_ * to_seconds(sample.interval), table.get_size()));
   } else {
-    shed_sessions(excess_count);
+    shed_sessions();
   }
 }
 
-void SiteAdmission::limit_frame_rates(Duration interval, const CapacityEstimate& capacity) {
-  // The speed of a shaped link shows only once the admitted sessions exceed it.
-  const bool is_overadmitted = !site_.settings.is_admission_enabled || capacity.limit_name == "egress";
-  frame_rate_limit_ =
-      frame_rate_limiter_.compute_limit(interval, {site_.table.get_size(), capacity.overload_instance_count_max,
-                                                   is_overadmitted, overload_.is_lasting(), health_.is_failing()});
-  std::vector<FrameRateLimit> worker_limits;
-  std::ranges::transform(worker_regulators_, std::back_inserter(worker_limits), &WorkerRegulator::get_frame_rate_limit);
+void SiteAdmission::limit_frame_rates() {
+  const FrameRateLimit& edge_limit = controller_.get_edge_margin().get_frame_rate_limit();
+  const std::vector<FrameRateLimit> worker_limits = controller_.get_worker_limits();
   const auto is_active = [](const FrameRateLimit& limit) { return limit.instance_count > 0; };
-  if (limited_instance_count_ > 0 || is_active(frame_rate_limit_) || std::ranges::any_of(worker_limits, is_active)) {
-    limited_instance_count_ = site_.table.limit_frame_rates(frame_rate_limit_, worker_limits);
+  if (limited_instance_count_ > 0 || is_active(edge_limit) || std::ranges::any_of(worker_limits, is_active)) {
+    limited_instance_count_ = site_.table.limit_frame_rates(edge_limit, worker_limits);
   }
 }
 
-std::uint32_t SiteAdmission::update_worker_capacities() {
-  constexpr std::uint32_t unlimited_count = CapacityEstimate{}.placeable_instance_count_max;
-  ReservationPool& pool = site_.table.get_reservation_pool();
-  const double mean_capacity = std::min<double>(estimator_.get_instances_per_worker(), unlimited_count);
-  double placeable_count = 0;
-  for (std::size_t index = 0; index < worker_regulators_.size(); ++index) {
-    const WorkerRegulator& regulator = worker_regulators_[index];
-    // A blocked worker ranks below an overfull one too.
-    const double capacity =
-        regulator.is_blocked() ? -static_cast<double>(unlimited_count) : regulator.get_capacity(mean_capacity);
-    pool.set_worker_capacity(index, capacity);
-    placeable_count += std::max(std::floor(capacity), static_cast<double>(pool.get_reservation_count(index)));
-  }
-  return site_.settings.is_admission_enabled
-             ? static_cast<std::uint32_t>(std::min<double>(placeable_count, unlimited_count))
-             : unlimited_count;
-}
-
-void SiteAdmission::shed_sessions(std::size_t excess_count) {
-  std::vector<std::size_t> worker_counts(worker_regulators_.size());
-  std::size_t count = overload_.is_lasting() ? excess_count : 0;
-  if (site_.settings.is_admission_enabled) {
-    count = std::max(count, count_link_departures());
-    std::ranges::transform(worker_regulators_, worker_counts.begin(), &WorkerRegulator::get_departure_count);
-  }
-  site_.table.set_departure_count(count, std::move(worker_counts));
+void SiteAdmission::shed_sessions() {
+  const std::size_t link_count = site_.settings.is_admission_enabled ? count_link_departures() : 0;
+  site_.table.set_departure_count(std::max(controller_.get_edge_margin().get_departure_count(), link_count),
+                                  controller_.get_worker_departure_counts());
 }
 
 void SiteAdmission::reserve_link_slack(TimePoint now, CapacityEstimate& capacity) const {
@@ -384,11 +351,12 @@ std::size_t SiteAdmission::count_link_departures() const {
   return static_cast<std::size_t>(std::max(static_cast<double>(site_.table.get_size()) - count_max, 0.0));
 }
 
-void SiteAdmission::evacuate_sessions() {
+void SiteAdmission::evacuate_sessions(TimePoint now) {
   InstanceTable& table = site_.table;
-  if (site_.settings.is_admission_enabled && health_.is_evacuating()) {
+  if (const std::optional<double> ratio = controller_.get_evacuation_ratio(now);
+      ratio && site_.settings.is_admission_enabled) {
     slow_instance_count_ = std::max(slow_instance_count_, table.get_size());
-    const double count = health_.get_evacuation_share() * static_cast<double>(slow_instance_count_);
+    const double count = *ratio * static_cast<double>(slow_instance_count_);
     table.request_evacuations(take_due_count(evacuation_credit_, count, table.get_size()));
   } else if (std::exchange(slow_instance_count_, 0) > 0) {
     table.cancel_evacuations();
@@ -399,13 +367,13 @@ PoolLimits SiteAdmission::get_pool_limits() const {
   if (!has_estimator_sample_) {
     return {};
   }
-  return {drain_rate_ ? 0 : policy_.get_limit(AdmissionPriority::recovery), estimator_.get_spare_core_count()};
+  return {drain_rate_ ? 0 : policy_.get_limit(AdmissionPriority::recovery), estimator_.get_cpu_time().get_spare_load()};
 }
 
 void SiteAdmission::fill_view(TimePoint now, EdgeView& view) const {
   view.pressure = drain_rate_ ? shedding_pressure : policy_.get_pressure();
   view.is_headroom_claimed = policy_.is_headroom_claimed(now);
-  view.is_slow = !drain_rate_ && health_.get_slow_cause();
+  view.is_slow = !drain_rate_ && rating_.get_slow_cause();
   view.lateness_ms = get_lateness_ms();
   view.is_egress_limited = congestion_.should_withhold_repairs() || now - egress_failure_time_ < egress_limit_time;
   view.is_parity_disabled = view.is_egress_limited || now - egress_failure_time_ < egress_failure_memory;
@@ -416,14 +384,14 @@ void SiteAdmission::fill_statistics(EdgeStatistics& statistics) const {
   statistics.are_migrations_paused = are_migrations_paused_;
   statistics.capacity = policy_.get_limit(AdmissionPriority::recovery);
   statistics.capacity_limit = policy_.is_limited_by_placement() ? "workers" : estimator_.get_estimate().limit_name;
+  statistics.capacity_limit = is_trial_running_ ? "cpu" : statistics.capacity_limit;
   statistics.limited_instance_count = static_cast<std::uint32_t>(limited_instance_count_);
-  if (const std::optional<SlowCause> cause = health_.get_slow_cause()) {
+  if (const std::optional<SlowCause> cause = rating_.get_slow_cause()) {
     statistics.slow_cause = slow_cause_names[static_cast<std::size_t>(*cause)];
   }
-  statistics.blocked_worker_count =
-      static_cast<std::uint32_t>(std::ranges::count_if(worker_regulators_, &WorkerRegulator::is_blocked));
-  statistics.slow_score = health_.get_score();
-  statistics.slow_period_count = health_.get_slow_period_count();
+  statistics.blocked_worker_count = controller_.count_blocked_workers();
+  statistics.slow_score = rating_.get_score();
+  statistics.slow_period_count = rating_.get_slow_period_count();
   statistics.admitted_count = admitted_count_;
   statistics.refused_count = refused_count_;
 }

@@ -2,10 +2,8 @@
 
 #include "edge/admission/admission_policy.h"
 #include "edge/admission/congestion_detector.h"
-#include "edge/admission/frame_rate_limiter.h"
-#include "edge/admission/health_monitor.h"
-#include "edge/admission/lateness_meter.h"
-#include "edge/admission/worker_regulator.h"
+#include "edge/admission/cpu_controller.h"
+#include "edge/admission/server_rating.h"
 #include "edge/feed_lag_monitor.h"
 #include "edge/handshake_server.h"
 #include "edge/instance_table.h"
@@ -43,8 +41,7 @@ class SiteAdmission final : public AdmissionHandler {
   /// Updates the capacity and the health. It sheds what exceeds the capacity: twins first, then served sessions. If
   /// those cannot leave and frames are late, it lowers frame rates.
   void regulate_load(TimePoint now, LoadSample sample);
-  /// Takes what the clients report.
-  [[nodiscard]] LatenessMeter& get_lateness_meter() { return lateness_; }
+  void record_stall(const Stall& stall) { controller_.record_stall(stall); }
   void start_drain(double sessions_per_s) { drain_rate_ = sessions_per_s; }
   void cancel_drain() { drain_rate_.reset(); }
   void set_migrations_paused(bool is_paused) { are_migrations_paused_ = is_paused; }
@@ -52,12 +49,7 @@ class SiteAdmission final : public AdmissionHandler {
   /// Sets the fields of view that admission decides.
   void fill_view(TimePoint now, EdgeView& view) const;
   [[nodiscard]] PoolLimits get_pool_limits() const;
-  void configure_pacer(CpuPacer& pacer) const { estimator_.configure_pacer(pacer); }
-  [[nodiscard]] double get_probe_load() const { return estimator_.get_probe_load(); }
-  /// Returns the share of each worker's idle time that amounts to get_probe_load(). Thread-safe.
-  [[nodiscard]] double get_probe_idle_share() const { return probe_idle_share_; }
-  /// True while a probe may start, so an idle worker must not block. Thread-safe.
-  [[nodiscard]] bool has_inferred_quota() const { return has_inferred_quota_; }
+  void configure_pacer(TimePoint now, CpuPacer& pacer) const { controller_.configure_pacer(now, pacer); }
   [[nodiscard]] double get_handshake_load() const { return estimator_.get_handshake_load(); }
   void fill_statistics(EdgeStatistics& statistics) const;
   /// Returns the highest instance count since the last call.
@@ -76,37 +68,30 @@ class SiteAdmission final : public AdmissionHandler {
   [[nodiscard]] std::optional<ResumeHint> find_resume_hint(SessionId session_id, const AttachRequest& request) const;
   const InstanceRecord* start_instance(TimePoint now, const SessionCredentials& credentials, const Address& address,
                                        AttachRequest request, Reservation reservation);
-  void record_sample(TimePoint now, LoadSample sample);
+  /// Removes from sample the lateness that says nothing about this server.
+  void excuse_feed_outage(TimePoint now, LoadSample& sample);
+  void update_capacity(TimePoint now, LoadSample& sample);
   void reserve_link_slack(TimePoint now, CapacityEstimate& capacity) const;
   /// Limits the growth of the load while a limit of the link is suspected.
   void ramp_arrivals(TimePoint now, CapacityEstimate& capacity) const;
   /// Returns how many sessions must leave so that peaks of the frame size fit a lasting limit of the link.
   [[nodiscard]] std::size_t count_link_departures() const;
-  void record_worker_samples(TimePoint now, const LoadSample& sample);
-  void limit_frame_rates(Duration interval, const CapacityEstimate& capacity);
-  /// Passes each worker's capacity to the ReservationPool, and returns CapacityEstimate::placeable_instance_count_max.
-  std::uint32_t update_worker_capacities();
-  void shed_sessions(std::size_t excess_count);
-  void evacuate_sessions();
+  void limit_frame_rates();
+  void shed_sessions();
+  void evacuate_sessions(TimePoint now);
 
   Site site_;
   CapacityEstimator estimator_;
   bool has_estimator_sample_ = false;
-  std::atomic<double> probe_idle_share_ = 0;
-  std::atomic<bool> has_inferred_quota_ = false;
+  CpuController controller_;
   AdmissionPolicy policy_;
-  HealthMonitor health_;
-  LatenessMeter lateness_;
+  ServerRating rating_;
+  bool is_trial_running_ = false;  ///< As of the capacity of policy_. See CpuSupply.
   CongestionDetector congestion_;
   TimePoint feed_lag_time_ = distant_past;
-  FrameRateLimiter frame_rate_limiter_;
-  FrameRateLimit frame_rate_limit_;
-  /// They get no samples on a site with one worker, where the site's own limits apply.
-  std::vector<WorkerRegulator> worker_regulators_;
   std::size_t limited_instance_count_ = 0;
   TimePoint egress_failure_time_ = distant_past;
-  TimePoint rate_limit_time_ = distant_past;  ///< When frame_rate_limit_ last limited an instance.
-  OverloadTimer overload_;
+  TimePoint rate_limit_time_ = distant_past;  ///< When the edge as a whole last limited a frame rate.
   /// The highest instance count of the current evacuation, and the number of evacuations that are due.
   std::size_t slow_instance_count_ = 0;
   double evacuation_credit_ = 0;

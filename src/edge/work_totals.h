@@ -8,9 +8,6 @@
 
 namespace twinrender {
 
-/// Exceeds the time slices of a few processes that share a core.
-inline constexpr Duration throttling_stall_time_min = 20ms;
-
 /// The work of one or all workers since their start, or during an interval.
 struct WorkTotals {
   Duration busy_time{};
@@ -47,7 +44,6 @@ struct HostSample {
   // Totals since the start, or during an interval.
   Duration cpu_time{};  ///< Of the whole process.
   Duration handshake_time{};
-  Duration probe_time{};  ///< See EdgeNode::get_probe_load(). It is no part of WorkTotals::busy_time.
   std::uint64_t receive_drop_count = 0;
   /// The part of WorkTotals::sent_byte_count that did not fit the kernel's queues.
   std::uint64_t overflow_byte_count = 0;
@@ -84,9 +80,7 @@ struct LoadSample {
   std::uint64_t previous_queued_byte_count = 0;
   /// The longest time by which a poll of worker 0 was overdue.
   Duration stall_time{};
-  /// Between the ends of the latest two stalls of at least throttling_stall_time_min. It is 0 if no poll lay between
-  /// them, as when every pass is slow.
-  Duration stall_interval{};
+  Duration network_stall_time{};  ///< See FreezeQuorum.
   /// Many instances are new. Their allocations and first frames inflate the cost per frame.
   bool has_arrival_burst = false;
   /// Each worker's part of work.

@@ -15,15 +15,9 @@ class CapacityEstimation : public testing::Test {
     const std::uint64_t frame_count = session_count * ticks_per_sample;
     const auto busy_time = std::chrono::duration_cast<Duration>(frame_cost * frame_count + sample_interval * idle_load);
     for (auto remaining_count = duration / sample_interval; remaining_count > 0; --remaining_count) {
-      host.probe_time = std::chrono::round<Duration>(sample_interval * served_probe_share * estimator.get_probe_load());
-      host.cpu_time = busy_time + host.probe_time;
-      estimator.record_sample({sample_interval,
-                               {busy_time, frame_count, frame_count, missed_tick_count, frame_count * frame_size},
-                               host,
-                               0,
-                               missed_tick_count > 0 ? 30ms : 0ms,
-                               sample_interval},
-                              missed_tick_count > 0);
+      host.cpu_time = busy_time;
+      estimator.record_sample(
+          {sample_interval, {busy_time, frame_count, frame_count, 0, frame_count * frame_size}, host});
     }
   }
 
@@ -32,8 +26,6 @@ class CapacityEstimation : public testing::Test {
 
   CapacityEstimator estimator{EdgeSettings{.max_sessions = 5000, .utilization_max = 0.95}, GameProfile{}};
   HostSample host;
-  double served_probe_share = 0;
-  std::uint64_t missed_tick_count = 0;
 };
 
 TEST_F(CapacityEstimation, fills_utilization_max_at_the_measured_cost) {
@@ -63,7 +55,7 @@ TEST_F(CapacityEstimation, ignores_a_stall_of_two_samples) {
 
 TEST_F(CapacityEstimation, keeps_the_capacity_through_an_interval_without_frames) {
   record_load(1s, 100, 100us);
-  estimator.record_sample({5s, {.busy_time = 100ms}}, false);
+  estimator.record_sample({5s, {.busy_time = 100ms}});
   EXPECT_EQ(get_capacity(), 158U);
 }
 
@@ -114,44 +106,6 @@ TEST_F(CapacityEstimation, does_not_charge_handshakes_to_the_sessions) {
   host.handshake_time = sample_interval / 4;
   record_load(1s, 100, 100us, 0.25);
   EXPECT_EQ(get_capacity(), 158U);
-}
-
-TEST_F(CapacityEstimation, infers_an_unstated_cpu_limit_from_late_frames_and_raises_it_only_by_a_probe) {
-  missed_tick_count = 30;
-  record_load(250ms, 50, 100us);
-  EXPECT_EQ(get_capacity(), 158U);
-  record_load(50ms, 50, 100us);
-  EXPECT_EQ(get_capacity(), 47U);
-  missed_tick_count = 0;
-  record_load(10s, 40, 100us);
-  EXPECT_EQ(get_capacity(), 47U);
-  served_probe_share = 1;
-  record_load(10s, 40, 100us);
-  EXPECT_GE(get_capacity(), 2 * 40 * 0.95);
-  EXPECT_EQ(estimator.get_probe_load(), 0);
-}
-
-TEST_F(CapacityEstimation, discards_an_inferred_quota_of_any_size_at_any_load) {
-  served_probe_share = 1;
-  for (const std::uint64_t session_count : {0, 200, 550}) {
-    estimator = {EdgeSettings{.max_sessions = 5000, .worker_count = 8}, GameProfile{}};
-    missed_tick_count = 30;
-    record_load(1s, 650, 100us);
-    ASSERT_LT(get_capacity(), 650U);
-    missed_tick_count = 0;
-    record_load(3s, session_count, 100us);
-    EXPECT_GT(get_capacity(), 1150U) << "session_count=" << session_count;
-  }
-}
-
-TEST_F(CapacityEstimation, discards_an_inferred_quota_although_other_processes_take_a_part_of_the_probe) {
-  served_probe_share = 0.85;
-  missed_tick_count = 30;
-  record_load(1s, 50, 100us);
-  ASSERT_TRUE(estimator.has_inferred_quota());
-  missed_tick_count = 0;
-  record_load(4s, 0, 100us);
-  EXPECT_FALSE(estimator.has_inferred_quota());
 }
 
 TEST_F(CapacityEstimation, infers_the_link_speed_from_the_bytes_that_the_kernel_accepts) {

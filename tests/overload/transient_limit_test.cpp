@@ -341,17 +341,6 @@ TEST_P(EndedLimit, a_quota_under_cpu_contention_ends_without_a_waiting_join) {
   expect_full_service();
 }
 
-using EndedLimitKnownIssue = EndedLimit;
-
-INSTANTIATE_TEST_SUITE_P(Residents, EndedLimitKnownIssue, testing::Values(player_count));
-
-TEST_P(EndedLimitKnownIssue, frame_rates_return_after_a_quota_under_long_stalls) {
-  stall_time_max = 40ms;
-  final_count = player_count;
-  run_cpu_quota(limit_end_time);
-  EXPECT_KNOWN_FAILURE(expect_full_service());
-}
-
 using IdleEndedLimitKnownIssue = EndedLimit;
 
 INSTANTIATE_TEST_SUITE_P(Residents, IdleEndedLimitKnownIssue, testing::Values(0, 2));
@@ -365,6 +354,13 @@ TEST_P(IdleEndedLimitKnownIssue, a_join_tests_a_recurring_link_limit_at_once) {
 using BusyEndedLimit = EndedLimit;
 
 INSTANTIATE_TEST_SUITE_P(Residents, BusyEndedLimit, testing::Values(player_count));
+
+TEST_P(BusyEndedLimit, frame_rates_return_after_a_quota_under_long_stalls) {
+  stall_time_max = 40ms;
+  final_count = player_count;
+  run_cpu_quota(limit_end_time);
+  expect_full_service();
+}
 
 TEST_P(BusyEndedLimit, a_join_is_served_at_once_after_a_recurring_link_limit) {
   final_count = player_count + 1;

@@ -1,6 +1,5 @@
 // Frames that complete after their tick, and the resources that their renderers report.
 #include "renderers/engine_fixture.h"
-#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -64,7 +63,7 @@ TEST_F(AsyncFrames, an_overloaded_worker_leaves_a_third_of_its_sessions_unaffect
   EXPECT_GE(count_unaffected_players(400ms), 12 / 3);
 }
 
-TEST_F(AsyncFrames, known_issue_a_sudden_overload_of_the_device_leaves_a_third_of_the_sessions_unaffected) {
+TEST_F(AsyncFrames, a_sudden_overload_of_the_device_leaves_a_third_of_the_sessions_unaffected) {
   frame_usage.device_time = 1ms;
   frame_hook = [this, idle_time = Duration{}](auto&&...) mutable {
     idle_time = std::max(idle_time, cluster->get_time()) + frame_usage.device_time;
@@ -76,7 +75,7 @@ TEST_F(AsyncFrames, known_issue_a_sudden_overload_of_the_device_leaves_a_third_o
   frame_usage.device_time = 2ms;
   cluster->advance_time(600ms);
   const std::int64_t unaffected_count = count_unaffected_players(400ms);
-  EXPECT_KNOWN_FAILURE(EXPECT_GE(unaffected_count, 12 / 3));
+  EXPECT_GE(unaffected_count, 12 / 3);
   cluster->advance_time(3s);
   EXPECT_GE(count_unaffected_players(1s), 12 / 3);
 }

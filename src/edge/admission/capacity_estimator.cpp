@@ -7,10 +7,6 @@
 namespace twinrender {
 namespace {
 
-/// The kernel accounts a quota in slices, so it throttles a little before the quota is used.
-constexpr double paced_quota_share = 0.97;
-/// Pacing wakes the workers with cold caches at every poll, which would take most of a smaller quota.
-constexpr double paced_quota_min = 0.25;
 /// Paced frames cost more, so arrivals leave further slack under a quota.
 constexpr double quota_arrival_share = 0.9;
 /// What H.264 takes, the slowest of the built-in codecs. See journal/h264.md.
@@ -38,10 +34,9 @@ CapacityEstimator::CapacityEstimator(const EdgeSettings& settings, const GamePro
       worker_time_(get_expected_worker_cost_s(settings, profile), worker_count_, settings.utilization_max),
       cpu_time_(get_expected_frame_cost_s(settings, profile), HostSample{}.core_count, settings.utilization_max),
       device_time_(1e-6 * profile.expected_device_cost_us, 1, settings.utilization_max),
-      quota_detector_(settings.worker_count),
       egress_(datagram_size_max, HostSample{}.link_bytes_per_s, settings.utilization_max) {}
 
-void CapacityEstimator::record_sample(const LoadSample& sample, bool has_heavy_loss) {
+void CapacityEstimator::record_sample(const LoadSample& sample, double allowed_core_count) {
   const HostSample& host = sample.host;
   const WorkTotals& work = sample.work;
   // Handshakes yield to frames, so a flood of requests must not make the site shed its sessions.
@@ -50,12 +45,11 @@ void CapacityEstimator::record_sample(const LoadSample& sample, bool has_heavy_l
   };
   worker_time_.record_usage(sample, exclude_handshakes(work.busy_time), worker_count_);
   stated_core_count_ = host.core_count;
-  quota_detector_.record_sample(sample, cpu_time_.get_load(), has_heavy_loss);
   const RendererWork& renderers = sample.renderer_work;
-  cpu_time_.record_usage(sample,
-                         exclude_handshakes(host.cpu_time - host.probe_time - renderers.background_cpu_time) +
-                             to_seconds(renderers.external_cpu_time),
-                         std::min(host.core_count, quota_detector_.get_quota()));
+  cpu_time_.record_usage(
+      sample,
+      exclude_handshakes(host.cpu_time - renderers.background_cpu_time) + to_seconds(renderers.external_cpu_time),
+      std::min(host.core_count, allowed_core_count));
   device_time_.record_usage(sample, to_seconds(renderers.device_time), 1);
   link_speed_.record_sample(sample);
   egress_.record_usage(sample, static_cast<double>(work.sent_byte_count),
@@ -68,20 +62,6 @@ bool CapacityEstimator::try_discard_link_speed() {
 
 double CapacityEstimator::count_link_instances(double bytes_per_s) const {
   return bytes_per_s / (egress_.get_mean_frame_cost() * ticks_per_second);
-}
-
-double CapacityEstimator::get_probe_idle_share() const {
-  const double probe_load = get_probe_load();
-  return probe_load > 0 ? probe_load / std::max(worker_count_ - worker_time_.get_load(), probe_load) : 0;
-}
-
-void CapacityEstimator::configure_pacer(CpuPacer& pacer) const {
-  const double unlimited = HostSample{}.core_count;
-  const double quota =
-      std::min(stated_core_count_, quota_detector_.is_pacing_ineffective() ? unlimited : quota_detector_.get_quota());
-  pacer.set_limit(
-      quota >= paced_quota_min && quota < worker_count_ ? paced_quota_share * quota + get_probe_load() : unlimited,
-      cpu_time_.get_frame_cost());
 }
 
 double CapacityEstimator::get_handshake_load() const {

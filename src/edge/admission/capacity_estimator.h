@@ -2,9 +2,7 @@
 
 #include <cmath>
 
-#include "edge/admission/cpu_pacer.h"
 #include "edge/admission/link_speed_meter.h"
-#include "edge/admission/quota_detector.h"
 #include "edge/admission/resource_estimator.h"
 #include "edge/edge_settings.h"
 
@@ -47,14 +45,12 @@ class CapacityEstimator {
  public:
   CapacityEstimator(const EdgeSettings& settings, const GameProfile& profile);
 
-  /// has_heavy_loss is that of HealthMonitor.
-  void record_sample(const LoadSample& sample, bool has_heavy_loss);
+  /// allowed_core_count is CpuSupply::get_allowance().
+  void record_sample(const LoadSample& sample, double allowed_core_count = HostSample{}.core_count);
   /// See RendererPool::get_renderer_count_max().
   void set_renderer_count_max(double count) { renderer_count_max_ = count; }
   /// Returns true if the link's measured speed limited the capacity and was discarded.
   bool try_discard_link_speed();
-  void reset_probe_backoff() { quota_detector_.reset_backoff(); }
-  void request_quota_retest(bool is_recovery) { quota_detector_.request_retest(is_recovery); }
   [[nodiscard]] CapacityEstimate get_estimate() const;
   /// Returns the instances that one worker carries at the mean cost of all.
   [[nodiscard]] double get_instances_per_worker() const {
@@ -65,16 +61,9 @@ class CapacityEstimator {
   [[nodiscard]] const LinkSpeedMeter& get_link_speed() const { return link_speed_; }
   /// Returns the instances that the link carries at the mean frame size.
   [[nodiscard]] double get_link_instance_count_max() const { return egress_.get_mean_cost_instance_count_max(); }
-  /// Returns the cores that the sessions leave.
-  [[nodiscard]] double get_spare_core_count() const { return cpu_time_.get_spare_load(); }
+  [[nodiscard]] const ResourceEstimator& get_cpu_time() const { return cpu_time_; }
   /// See EdgeNode::get_handshake_load().
   [[nodiscard]] double get_handshake_load() const;
-  [[nodiscard]] double get_probe_load() const { return quota_detector_.get_probe_load(); }
-  /// See SiteAdmission::get_probe_idle_share().
-  [[nodiscard]] double get_probe_idle_share() const;
-  [[nodiscard]] bool has_inferred_quota() const { return std::isfinite(quota_detector_.get_quota()); }
-  [[nodiscard]] bool is_pacing_ineffective() const { return quota_detector_.is_pacing_ineffective(); }
-  void configure_pacer(CpuPacer& pacer) const;
 
  private:
   [[nodiscard]] std::uint32_t limit_instance_count(double instance_count) const;
@@ -89,7 +78,6 @@ class CapacityEstimator {
   ResourceEstimator device_time_;
   double renderer_count_max_ = std::numeric_limits<double>::infinity();
   double stated_core_count_ = HostSample{}.core_count;
-  QuotaDetector quota_detector_;
   ResourceEstimator egress_;
   LinkSpeedMeter link_speed_;
 };

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <utility>
 
-#include "edge/admission/health_monitor.h"
+#include "edge/admission/delivery_failure.h"
 
 namespace twinrender {
 namespace {

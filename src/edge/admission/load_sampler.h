@@ -12,25 +12,23 @@ class LoadSampler {
 
   void set_baseline(const HostSample& host) { host_ = host; }
 
-  void record_poll(TimePoint now) {
-    const TimePoint previous_time = std::exchange(poll_time_, now).value_or(now);
-    const Duration delay = now - previous_time - poll_interval_;
+  /// Returns the length of the stall that has just ended, or 0 if the poll is less than half an interval late.
+  [[nodiscard]] Duration record_poll(TimePoint now) {
+    const Duration delay = now - std::exchange(poll_time_, now).value_or(now) - poll_interval_;
     stall_time_ = std::max(stall_time_, delay);
-    if (delay >= throttling_stall_time_min) {
-      stall_interval_ = previous_time == stall_end_time_ ? Duration{} : now - stall_end_time_;
-      stall_end_time_ = now;
-    }
+    // Without a timely poll between two late ones, every pass may be slow.
+    const bool was_late = std::exchange(is_late_, delay >= poll_interval_ / 2);
+    return is_late_ && !was_late ? delay : Duration{};
   }
 
   /// interval is the time since the previous call.
   [[nodiscard]] LoadSample take_sample(Duration interval, const HostSample& host) {
     const HostSample previous = std::exchange(host_, host);
-    LoadSample sample{interval, {}, host_, previous.queued_byte_count, std::exchange(stall_time_, {}), stall_interval_};
+    LoadSample sample{interval, {}, host_, previous.queued_byte_count, std::exchange(stall_time_, {})};
     sample.worker_work = workers_.measure_workers(work_);
     sample.work = sum_work(sample.worker_work);
     sample.host.cpu_time -= previous.cpu_time;
     sample.host.handshake_time -= previous.handshake_time;
-    sample.host.probe_time -= previous.probe_time;
     sample.host.receive_drop_count -= previous.receive_drop_count;
     sample.host.overflow_byte_count -= previous.overflow_byte_count;
     return sample;
@@ -43,8 +41,7 @@ class LoadSampler {
   HostSample host_;
   std::optional<TimePoint> poll_time_;
   Duration stall_time_{};
-  TimePoint stall_end_time_ = distant_past;
-  Duration stall_interval_{};
+  bool is_late_ = false;
 };
 
 }  // namespace twinrender

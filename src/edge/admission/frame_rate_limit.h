@@ -1,0 +1,25 @@
+#pragma once
+
+#include "protocol/time.h"
+
+namespace twinrender {
+
+/// The newest instance_count instances render at frame_rate, and all others at the full rate.
+struct FrameRateLimit {
+  /// index counts from the newest instance.
+  [[nodiscard]] std::uint8_t get_frame_rate(std::size_t index) const {
+    return index < lower_rate_count ? lower_frame_rate : index < instance_count ? frame_rate : ticks_per_second;
+  }
+
+  std::size_t instance_count = 0;
+  std::uint8_t frame_rate = ticks_per_second;
+  std::size_t lower_rate_count = 0;  ///< The part of instance_count that gets lower_frame_rate instead.
+  std::uint8_t lower_frame_rate = ticks_per_second;
+};
+
+/// Fits instance_count instances into the frames of capacity instances at the full rate. It halves the rate of the
+/// fewest, and prefers lower rates to limiting over two thirds. With is_overadmitted, the fewest get the lowest rate.
+[[nodiscard]] FrameRateLimit compute_frame_rate_limit(std::size_t instance_count, double capacity,
+                                                      bool is_overadmitted);
+
+}  // namespace twinrender

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "edge/admission/delivery_failure.h"
+
+namespace twinrender {
+
+/// What an edge tells arrivals about its recent deadline margin, so that they prefer other servers. It affects no
+/// session of the edge itself. See journal/slow-servers.md.
+class ServerRating {
+ public:
+  /// From this score on, the server is slow. A single pause of any length stays below it.
+  static constexpr double slow_score = 3.5;
+
+  /// is_throttled is true if a CPU limit has shown during sample.
+  void record_sample(TimePoint now, const LoadSample& sample, bool is_throttled);
+
+  /// Returns nothing while the server is healthy.
+  [[nodiscard]] std::optional<SlowCause> get_slow_cause() const { return slow_cause_; }
+  /// Returns about the number of recent samples with a delivery failure.
+  [[nodiscard]] double get_score() const { return score_; }
+  [[nodiscard]] std::uint64_t get_slow_period_count() const { return slow_period_count_; }
+  /// See SiteStatus::lateness_ms.
+  [[nodiscard]] std::uint16_t get_lateness_ms() const;
+
+ private:
+  double score_ = 0;
+  Duration lateness_{};
+  std::optional<SlowCause> slow_cause_;
+  std::uint64_t slow_period_count_ = 0;
+  /// When the server was last found slow, and how long it stays so.
+  TimePoint evidence_time_ = distant_past;
+  Duration hold_time_{};
+};
+
+}  // namespace twinrender
