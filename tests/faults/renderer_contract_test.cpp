@@ -257,6 +257,19 @@ TEST_F(RendererContract, a_join_awaits_a_load_of_1200_ms_within_2_s) {
   }
 }
 
+TEST_F(RendererContract, known_issue_a_join_beside_another_edge_is_admitted_once_despite_a_wrong_estimate) {
+  load_time = 1200ms;
+  Scenario scenario = create_street(2, 12);
+  add_player(scenario, 0, 0);
+  start_cluster(scenario);
+  ASSERT_TRUE(cluster->run_until([&] { return !cluster->get_player("p1").get_status().serving_site_id.empty(); }, 2s));
+  // Each edge has also admitted its visitor.
+  const std::uint64_t admitted_count = cluster->get_site("s1").get_statistics().admitted_count +
+                                       cluster->get_site("s2").get_statistics().admitted_count - 2;
+  EXPECT_LE(admitted_count, 3U) << "the known issue has worsened";
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(admitted_count, 1U));
+}
+
 TEST_F(RendererContract, a_handover_to_a_server_whose_renderer_never_loads_is_cancelled) {
   unready_site_ids = {"s2"};
   Scenario scenario = create_street(2, 40);
@@ -299,7 +312,7 @@ TEST_F(RendererContract, a_recovery_awaits_a_longer_load_than_that_of_the_join) 
 TEST_F(RendererContract, a_recovery_takes_little_longer_than_a_load_of_2_s) {
   load_time = 2s;
   crash_after_fast_joins(4, 1);
-  EXPECT_TRUE(run_until_recovery(2700ms));
+  EXPECT_TRUE(cluster->run_until_served_by("p1", "s2", 2400ms));
 }
 
 TEST_F(RendererContract, a_recovery_leaves_a_server_whose_renderer_never_loads) {
