@@ -1,11 +1,13 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <cstdlib>
+#include <tuple>
 
 #include "engine_library/engine_protocol.h"
 
@@ -30,6 +32,19 @@ twinrender_result send_reply(const twinrender_engine* engine, const EngineReply&
   return TEMP_FAILURE_RETRY(send(engine_socket_descriptor, &reply, sizeof reply, MSG_NOSIGNAL)) < 0
              ? convert_socket_error()
              : TWINRENDER_OK;
+}
+
+/// The edge confines the process that it starts, but a launcher may have forked this one before that. A failure leaves
+/// a stricter limit, or the default score.
+void confine_process(const EngineMemoryHeader& header) {
+  if (header.memory_bytes_max > 0) {
+    const rlimit limit{header.memory_bytes_max, header.memory_bytes_max};
+    setrlimit(RLIMIT_DATA, &limit);
+  }
+  if (const int descriptor = open("/proc/self/oom_score_adj", O_WRONLY | O_CLOEXEC); descriptor >= 0) {
+    std::ignore = write(descriptor, engine_oom_score_adjustment.data(), engine_oom_score_adjustment.size());
+    close(descriptor);
+  }
 }
 
 twinrender_request convert_request(const twinrender_engine& engine, const EngineRequest& message) {
@@ -83,6 +98,7 @@ twinrender_result twinrender_engine_connect(twinrender_engine** engine) {
     return TWINRENDER_ERROR_SYSTEM;
   }
   close(engine_memory_descriptor);
+  confine_process(header);
   **engine = {header, static_cast<std::uint8_t*>(memory)};
   return TWINRENDER_OK;
 }
@@ -117,6 +133,10 @@ twinrender_result twinrender_engine_receive_request(twinrender_engine* engine, i
   const ssize_t size = recv(engine_socket_descriptor, &message, sizeof message, MSG_DONTWAIT);
   if (size != sizeof message) {
     return size < 0 ? convert_socket_error() : TWINRENDER_ERROR_SESSION_CLOSED;
+  }
+  if (message.type == engine_ping_type) {
+    const twinrender_result result = twinrender_engine_complete_request(engine, 0);
+    return result == TWINRENDER_OK ? TWINRENDER_EMPTY : result;
   }
   *request = convert_request(*engine, message);
   return TWINRENDER_OK;

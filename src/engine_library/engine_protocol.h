@@ -2,6 +2,8 @@
 // memory, from which the edge reads only pixels and masks. See journal/engine-processes.md.
 #pragma once
 
+#include <string_view>
+
 #include "twinrender/engine.h"
 #include "twinrender/renderer.h"
 
@@ -14,12 +16,17 @@ inline constexpr int engine_memory_descriptor = 21;
 inline constexpr std::uint64_t engine_protocol_id = 0x5457'494E'454E'4701;
 /// Bounds the incomplete requests.
 inline constexpr std::size_t engine_scene_slot_count = 8;
+/// The request type of a liveness check, which the library completes itself. No other request is incomplete then.
+inline constexpr std::uint8_t engine_ping_type = 255;
+/// The oom_score_adj that makes the kernel choose an engine before the edge when memory runs out.
+inline constexpr std::string_view engine_oom_score_adjustment = "1000";
 
 /// Starts the shared memory. The scene slots, their records and the frame buffers follow it.
 struct EngineMemoryHeader {
   std::uint64_t protocol_id = engine_protocol_id;
   FrameFormat format;
   std::uint32_t entity_count_max = 0;
+  std::uint64_t memory_bytes_max = 0;  ///< See EngineProcessSettings.
 
   [[nodiscard]] static constexpr std::size_t align_offset(std::size_t offset) { return (offset + 63) / 64 * 64; }
   /// A slot holds the avatar, then the entities.

@@ -25,8 +25,10 @@ twinrender_entity convert_entity(const Entity& entity) {
 
 }  // namespace
 
-EngineMemory::EngineMemory(const GameProfile& profile)
-    : header_{.format = profile.frame_format, .entity_count_max = profile.visible_entity_count_max},
+EngineMemory::EngineMemory(const GameProfile& profile, std::uint64_t memory_bytes_max)
+    : header_{.format = profile.frame_format,
+              .entity_count_max = profile.visible_entity_count_max,
+              .memory_bytes_max = memory_bytes_max},
       descriptor_(
           check_system_call(memfd_create("twinrender-engine", MFD_CLOEXEC | MFD_ALLOW_SEALING), "memfd_create")) {
   check_system_call(ftruncate(get_descriptor(), static_cast<off_t>(get_size())), "ftruncate");

@@ -11,7 +11,7 @@ namespace twinrender {
 class EngineMemory {
  public:
   /// Throws std::system_error.
-  explicit EngineMemory(const GameProfile& profile);
+  EngineMemory(const GameProfile& profile, std::uint64_t memory_bytes_max);
   EngineMemory(const EngineMemory&) = delete;
   EngineMemory& operator=(const EngineMemory&) = delete;
   ~EngineMemory();

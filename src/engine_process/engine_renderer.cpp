@@ -39,7 +39,7 @@ class EngineRenderer final : public AsyncRenderer {
   EngineRenderer(const EngineProcessSettings& settings, const GameProfile& profile, RendererListener& listener)
       : settings_(settings),
         listener_(listener),
-        memory_(profile),
+        memory_(profile, settings.memory_bytes_max),
         processes_(settings, sockets_.engine_end.get_value(), memory_.get_descriptor()) {
     sockets_.engine_end = OwnedDescriptor();
     supervisor_ = std::jthread([this](const std::stop_token& stop_token) { run_supervisor(stop_token); });
@@ -179,6 +179,7 @@ class EngineRenderer final : public AsyncRenderer {
     if (reply.type == EngineReplyType::ready && !flags_) {
       report_usage();
       flags_ = reply.flags;
+      restart_timeout();
       condition_.notify_one();
       return std::nullopt;
     }
@@ -205,11 +206,15 @@ class EngineRenderer final : public AsyncRenderer {
 
   std::optional<std::string> check_timeout() {
     const std::scoped_lock lock(mutex_);
+    const Clock::time_point now = Clock::now();
     if (flags_ && pending_.empty()) {
+      // An engine that hangs while it is idle must leave the pool before a session gets it.
+      if (now - check_time_ >= settings_.request_timeout / 2) {
+        send_request({.type = engine_ping_type}, {});
+      }
       return std::nullopt;
     }
     // A pause of the whole machine is not the engine's fault.
-    const Clock::time_point now = Clock::now();
     wait_time_ += std::min<Clock::duration>(now - std::exchange(check_time_, now), 2 * supervision_interval);
     const bool is_loading = !flags_ || pending_.front().is_reset;
     const std::chrono::milliseconds timeout = is_loading ? settings_.load_timeout : settings_.request_timeout;

@@ -21,8 +21,6 @@ namespace {
 constexpr std::size_t output_tail_size = 512;
 /// The default capacity of a pipe.
 constexpr std::size_t output_read_size = 65'536;
-/// Makes the kernel choose an engine before the edge when memory runs out.
-constexpr int oom_score_adjustment = 1000;
 
 std::array<OwnedDescriptor, 2> create_pipe() {
   std::array<int, 2> ends{};
@@ -128,7 +126,7 @@ void ProcessGroup::confine_process(const EngineProcessSettings& settings) {
     const rlimit limit{settings.memory_bytes_max, settings.memory_bytes_max};
     check_system_call(prlimit(process_id_, RLIMIT_DATA, &limit, nullptr), "prlimit");
   }
-  std::ofstream(fmt::format("/proc/{}/oom_score_adj", process_id_)) << oom_score_adjustment;
+  std::ofstream(fmt::format("/proc/{}/oom_score_adj", process_id_)) << engine_oom_score_adjustment;
 }
 
 std::chrono::nanoseconds ProcessGroup::read_cpu_time() const {

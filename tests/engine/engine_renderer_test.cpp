@@ -254,6 +254,38 @@ TEST_F(EngineRendererTest, a_hung_engine_times_out_and_releases_a_blocked_call) 
   EXPECT_THAT(listener.wait_for_failure(), HasSubstr("request_timeout"));
 }
 
+TEST_F(EngineRendererTest, an_engine_that_hangs_while_it_is_idle_is_reported) {
+  settings.request_timeout = 300ms;
+  start_process_tree();
+  kill(-read_process_ids().at(0), SIGSTOP);
+  EXPECT_THAT(listener.wait_for_failure(), HasSubstr("request_timeout"));
+}
+
+TEST_F(EngineRendererTest, an_idle_engine_passes_its_liveness_checks_without_seeing_a_request) {
+  settings.request_timeout = 4s;
+  start_engine("echo");
+  std::this_thread::sleep_for(settings.request_timeout * 7 / 4);
+  submit_frame(1);
+  listener.wait_for_frames(1);
+  EXPECT_EQ(read_frame<std::uint64_t>(8), 1);
+}
+
+TEST_F(EngineRendererTest, an_engine_that_its_launcher_has_forked_too_early_confines_itself) {
+  // The edge sets the score before it awaits the engine, so the launcher can undo that.
+  start_command({"sh", "-c",
+                 R"sh(until [ "$(cat /proc/$$/oom_score_adj)" = 1000 ]; do sleep 0.01; done
+                    echo 999 >/proc/$$/oom_score_adj; "$0" echo & echo $! >"$1"; wait)sh",
+                 SCRIPTED_ENGINE_PATH, process_ids_path});
+  submit_frame(1);
+  listener.wait_for_frames(1);
+  while (read_process_ids().empty()) {
+    std::this_thread::sleep_for(10ms);
+  }
+  int score = 0;
+  std::ifstream("/proc/" + std::to_string(read_process_ids().at(0)) + "/oom_score_adj") >> score;
+  EXPECT_EQ(score, 1000);
+}
+
 TEST_F(EngineRendererTest, a_malformed_message_ends_the_engine) {
   start_engine("send_short_message");
   submit_frame(1);
@@ -271,6 +303,13 @@ TEST_F(EngineRendererTest, a_completion_without_a_request_ends_the_engine) {
 TEST_F(EngineRendererTest, the_memory_limit_fails_only_the_allocation_of_the_engine) {
   settings.memory_bytes_max = std::uint64_t{256} << 20U;
   start_engine("allocate");
+  submit_frame(1);
+  EXPECT_THAT(listener.wait_for_failure(), HasSubstr("exited with status 12"));
+}
+
+TEST_F(EngineRendererTest, the_memory_limit_applies_to_an_engine_that_its_launcher_forks_at_once) {
+  settings.memory_bytes_max = std::uint64_t{256} << 20U;
+  start_command({"sh", "-c", R"("$0" allocate & wait $!)", SCRIPTED_ENGINE_PATH});
   submit_frame(1);
   EXPECT_THAT(listener.wait_for_failure(), HasSubstr("exited with status 12"));
 }
