@@ -51,6 +51,8 @@ class Condition:
     reported_figures: tuple[str, ...] = ()
     # The guards and promises that the condition itself contradicts. upper_limits replaces them.
     replaced_checks: tuple[str, ...] = ()
+    needs_head_motion: bool = False
+    generator_options: tuple[str, ...] = ()
 
 
 def format_table(name: str, **values: float | str) -> str:
@@ -91,6 +93,18 @@ def add_stalling_servers(run: Run) -> str:
                    for site, stall_ms in zip(stalled_sites, stalls_ms))
 
 
+def measure_edge_costs(report: dict[str, Any]) -> Figures:
+    """Returns nothing for a simulated run. Compare edge_us_per_frame with a run of another program."""
+    if "edge_totals" not in report:
+        return {}
+    second_count = report["edge_totals"].get("second_frame_count", 0)
+    return {"extra_frames_percent":
+            round(100 * second_count / (report["edge_totals"]["rendered_frame_count"] - second_count), 1),
+            "edge_us_per_frame": round(1e6 * report["cpu_seconds"]["edge"] / report["frames_displayed"], 1)}
+
+
+FRESH_POSE_LIMITS: dict[str, float] = {"pose_age_p99_ms": 53, "handover_pose_age_p99_ms": 53}
+COST_FIGURES = ("extra_frames_percent", "edge_us_per_frame", "bytes_per_frame", "tap_latency_p99_ms")
 UNGATED_GUARDS = ("ungated_switch_percent",)
 CONDITIONS = {
     "edge-failures": Condition(
@@ -108,17 +122,37 @@ CONDITIONS = {
         measure_history=lambda run: measure_evacuations(run.result_directory, run.scenario_directory),
         reported_figures=("evacuation_freezes_ms", "evacuation_duration_s", "stalling_arrival_count"),
         replaced_checks=(*UNGATED_GUARDS, "missed_refreshes_percent", "freeze")),
+    "long-path": Condition(FRESH_POSE_LIMITS | {"freeze_p999_ms": 0, "extra_frames_percent": 15},
+                           {"base_delay_ms": 7}, reported_figures=COST_FIGURES),
+    "blackouts": Condition(FRESH_POSE_LIMITS | {"freeze_p99_ms": 0}, {"handover_blackout_ms": 40},
+                           reported_figures=COST_FIGURES),
+    "loss-bursts": Condition({"pose_age_p50_ms": 70, "freeze_p99_ms": 0},
+                             {"base_delay_ms": 12, "loss_percent": 2, "loss_burst_ms": 20},
+                             reported_figures=COST_FIGURES),
+    "reprojection": Condition(
+        {"displayed_view_error_p99_deg": 0.5, "uncovered_frames_percent": 1, "freeze_p99_ms": 0},
+        {"handover_blackout_ms": 40}, root_toml='client.reprojection = "equirectangular"', needs_head_motion=True,
+        reported_figures=("view_error_p99_deg", *COST_FIGURES), replaced_checks=("view_error_p99_deg",)),
+    "h264": Condition(
+        {"tap_latency_p99_ms": 120, "freeze_p99_ms": 0}, player_count=40,
+        generator_options=("--site-count=4", "--handovers-per-s=2"),
+        root_toml='edge = {codec = "h264", bitrate_kbit_per_s = 3000, frame_scale = 5}',
+        reported_figures=("pose_age_p99_ms", "predicted_frames_percent", *COST_FIGURES),
+        replaced_checks=("bytes_per_frame",)),
 }
 
 
 def generate_scenario(arguments: argparse.Namespace, condition: Condition, run: Run) -> Path:
     subprocess.run([arguments.program, "scenario", "generate", "rush-hour", "--output", run.scenario_directory,
-                    f"--players={condition.player_count or arguments.players}", f"--seed={run.seed}",
-                    f"--duration={run.duration_s}"], check=True, stdout=subprocess.DEVNULL)
+                    f"--players={min(condition.player_count or arguments.players, arguments.players)}",
+                    f"--seed={run.seed}", f"--duration={run.duration_s}", *condition.generator_options],
+                   check=True, stdout=subprocess.DEVNULL)
     scenario_path = run.scenario_directory / "scenario.toml"
     text = scenario_path.read_text()
     for key, value in condition.link.items():
         text = re.sub(rf"(?m)^{key} = .*\n", "", text).replace("[link]\n", f"[link]\n{key} = {value}\n")
+    if condition.needs_head_motion:
+        text = f"head_motion_file = {json.dumps(str(arguments.head_motion_file.resolve()))}\n{text}"
     scenario_path.write_text(f"{condition.root_toml}\n{text}\n{condition.prepare_scenario(run)}")
     return scenario_path
 
@@ -127,7 +161,8 @@ def list_misses(condition: Condition, report: dict[str, Any]) -> list[str]:
     failed_checks = [name for name, violations in report["violations"].items() if violations["count"] > 0]
     failed_checks += [name for name, guard in report["real_conditions_guards"].items() if not guard["has_passed"]]
     return [name for name in failed_checks if name not in condition.replaced_checks] + [
-        name for name, limit in condition.upper_limits.items() if report[name] is None or report[name] > limit]
+        name for name, limit in condition.upper_limits.items()
+        if report.get(name) is None or report[name] > limit]
 
 
 def run_condition(arguments: argparse.Namespace, name: str, seed: int) -> tuple[str, bool]:
@@ -138,6 +173,7 @@ def run_condition(arguments: argparse.Namespace, name: str, seed: int) -> tuple[
     has_history = arguments.keep_history or condition.measure_history is not None
     report = play_scenario(argparse.Namespace(**vars(arguments) | {"keep_history": has_history}),
                            generate_scenario(arguments, condition, run), run.result_directory)
+    report |= measure_edge_costs(report)
     if condition.measure_history:
         report |= condition.measure_history(run)
         if not arguments.keep_history:
@@ -155,7 +191,10 @@ def main() -> int:
     parser.add_argument("--duration", type=int, default=60, help="seconds")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
     parser.add_argument("--conditions", nargs="+", choices=CONDITIONS, default=list(CONDITIONS))
+    parser.add_argument("--head-motion-file", type=Path, help="a recorded head; see docs/scenarios.md")
     arguments = parser.parse_args()
+    if not arguments.head_motion_file and any(CONDITIONS[name].needs_head_motion for name in arguments.conditions):
+        parser.error("the condition reprojection needs --head-motion-file")
     has_miss = False
     with ThreadPoolExecutor(arguments.jobs) as executor:
         for future in [executor.submit(run_condition, arguments, name, seed)
