@@ -43,7 +43,14 @@ class LanternRenderer final : public Renderer {
     for (const Entity* entity : scene.entities) {
       draw_square(frame_size / 2 + (entity->position.east_cm - scene.avatar->position.east_cm) / cm_per_pixel,
                   frame_size / 2 - (entity->position.north_cm - scene.avatar->position.north_cm) / cm_per_pixel,
-                  entity->kind == lantern_kind ? 235 : 150);
+                  entity->kind != 0 ? 235 : 150);
+    }
+    // Only this account sees its catches, as a row of marks.
+    for (const SceneRecord& record : scene.records) {
+      const int catch_count = record.key == catches_key ? static_cast<int>(record.data.size() / 8) : 0;
+      for (int index = 0; index < std::min(catch_count, frame_size / 6); ++index) {
+        draw_square(3 + 6 * index, 3, 255);
+      }
     }
     draw_square(scene.pose.yaw * frame_size / 65536, frame_size - 4, 200);
   }

@@ -101,6 +101,9 @@ ClusterConfig create_scenario_cluster(const Scenario& scenario, std::span<const 
   for (std::size_t logic_index = 0; logic_index < placement.logic_hosts.size(); ++logic_index, port -= 2) {
     LogicConfig node{create_node_config(hosts[placement.logic_hosts[logic_index]], port, port - 1)};
     node.id = logic_index + 1;
+    if (hosts.size() == 1) {
+      node.backend_address = create_node_config(hosts.front(), port, first_port + node.id).admin_address;
+    }
     node.is_voter = logic_index < scenario.logic_voters;
     node.data_directory = directories.data_directory / fmt::format("logic-{}", node.id);
     config.logic_nodes.push_back(std::move(node));

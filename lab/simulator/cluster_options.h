@@ -34,6 +34,8 @@ struct ClusterOptions {
   std::ostream* log_stream = nullptr;
   /// Bounds the calls of SimulatedCluster::restart_player().
   std::size_t player_restart_count_max = 0;
+  /// Each token names the account with its session's id.
+  bool has_accounts = false;
 };
 
 }  // namespace twinrender

@@ -266,8 +266,9 @@ void SimulatedCluster::create_players() {
   const bool repeats_ticks = options_.planted_bug == PlantedBug::switch_to_older_tick;
   player_context_.emplace(scenario_, context_.game, sites, repeats_ticks ? planted_sink_.emplace(history) : history);
   while (devices_.size() + options_.player_restart_count_max < scenario_.players.size()) {
-    start_device(issue_credentials(token_key_, InvariantChecker::get_session_id(devices_.size()),
-                                   NodeClock::start_unix_s + token_lifetime_s));
+    const SessionId session_id = InvariantChecker::get_session_id(devices_.size());
+    start_device(issue_credentials(token_key_, session_id, NodeClock::start_unix_s + token_lifetime_s,
+                                   options_.has_accounts ? session_id.get_value() : 0));
   }
 }
 

@@ -3,7 +3,7 @@
 #include "cli/config_option.h"
 #include "cli/decimal_options.h"
 #include "cli/fatal_error.h"
-#include "cli/video_settings.h"
+#include "daemon/client_settings.h"
 #include "daemon/daemons.h"
 #include "daemon/edge_start_check.h"
 #include "daemon/node_signals.h"

@@ -106,6 +106,9 @@ class ConfigReader {
     node.id = reader.get_integer("id", 1, integer_max);
     check_unique(reader, "logic", "id", node.id);
     assign_if_present(node.is_voter, reader.find_boolean("voter"));
+    if (const std::optional<std::string> address = reader.find_string("backend_address")) {
+      check_address(reader, "backend_address", node.backend_address = *address);
+    }
     node.data_directory = reader.get_path("data_directory");
     assign_if_present(node.snapshot_interval_entry_count,
                       reader.find_integer("snapshot_interval_entry_count", 1, 1'000'000));

@@ -31,6 +31,8 @@ struct LogicConfig : NodeConfig {
   std::uint64_t snapshot_interval_entry_count = ConsensusSettings{}.snapshot_interval_entry_count;
   /// The most threads that run thread-safe rules. 0 follows the cores that the process may use.
   std::size_t apply_thread_count = 0;
+  /// Where the node listens for the game's backend. Empty if it does not.
+  std::string backend_address;
 
   [[nodiscard]] Member get_member() const { return {id, address, is_voter}; }
 };

@@ -32,12 +32,16 @@ toml::table make_node_table(const NodeConfig& node, toml::table table) {
 }
 
 toml::table make_logic_table(const LogicConfig& node, const std::filesystem::path& config_directory) {
-  return make_node_table(node,
-                         toml::table{{"id", to_integer(node.id)},
-                                     {"voter", node.is_voter},
-                                     {"data_directory", format_path(node.data_directory, config_directory)},
-                                     {"snapshot_interval_entry_count", to_integer(node.snapshot_interval_entry_count)},
-                                     {"apply_thread_count", to_integer(node.apply_thread_count)}});
+  toml::table table = make_node_table(
+      node, toml::table{{"id", to_integer(node.id)},
+                        {"voter", node.is_voter},
+                        {"data_directory", format_path(node.data_directory, config_directory)},
+                        {"snapshot_interval_entry_count", to_integer(node.snapshot_interval_entry_count)},
+                        {"apply_thread_count", to_integer(node.apply_thread_count)}});
+  if (!node.backend_address.empty()) {
+    table.insert("backend_address", node.backend_address);
+  }
+  return table;
 }
 
 toml::table make_edge_table(const EdgeConfig& edge, const std::filesystem::path& config_directory) {

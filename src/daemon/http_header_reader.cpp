@@ -1,39 +1,50 @@
 #include "daemon/http_header_reader.h"
 
-#include <asio/read_until.hpp>
 #include <asio/steady_timer.hpp>
 
 namespace twinrender {
 
 struct HttpHeaderReader::WaitingConnection {
-  explicit WaitingConnection(asio::ip::tcp::socket accepted) : socket(std::move(accepted)) {}
-
   void close_socket() {
     std::error_code ignored;
-    std::ignore = socket.close(ignored);
+    std::ignore = connection.socket.close(ignored);
   }
 
-  asio::ip::tcp::socket socket;
-  asio::steady_timer timer{socket.get_executor()};
-  std::string received;
+  HttpConnection connection;
+  bool is_draining = false;
+  asio::steady_timer timer{connection.socket.get_executor()};
 };
 
-void HttpHeaderReader::read_header(asio::ip::tcp::socket socket) {
+void HttpHeaderReader::add_connection(HttpConnection connection, bool is_draining) {
   if (connections_.size() == waiting_connection_count_max) {
     connections_.front()->close_socket();
     connections_.pop_front();
   }
-  const auto connection = connections_.emplace_back(std::make_shared<WaitingConnection>(std::move(socket)));
-  connection->timer.expires_after(timeout_);
-  connection->timer.async_wait([connection](std::error_code) { connection->close_socket(); });
-  asio::async_read_until(connection->socket, asio::dynamic_buffer(connection->received, request_header_size_max),
-                         "\r\n\r\n", [this, connection](std::error_code error, std::size_t) {
-                           std::erase(connections_, connection);
-                           connection->timer.cancel();
-                           if (!error && connection->socket.is_open()) {
-                             handler_(std::move(connection->socket), std::move(connection->received));
-                           }
-                         });
+  const auto waiting = connections_.emplace_back(new WaitingConnection{std::move(connection), is_draining});
+  waiting->timer.expires_after(timeout_);
+  waiting->timer.async_wait([waiting](std::error_code) { waiting->close_socket(); });
+  await_bytes(waiting);
+}
+
+void HttpHeaderReader::await_bytes(const std::shared_ptr<WaitingConnection>& waiting) {
+  waiting->connection.socket.async_wait(asio::socket_base::wait_read, [this, waiting](std::error_code error) {
+    HttpConnection& connection = waiting->connection;
+    const bool is_open = !error && connection.socket.is_open() && connection.receive_bytes();
+    if (waiting->is_draining) {
+      connection.received.clear();
+    }
+    const std::string_view header = std::string_view(connection.received).substr(0, request_header_size_max);
+    const bool has_header = header.find("\r\n\r\n") != std::string_view::npos;
+    if (is_open && !has_header && header.size() < request_header_size_max) {
+      await_bytes(waiting);
+      return;
+    }
+    std::erase(connections_, waiting);
+    waiting->timer.cancel();
+    if (has_header) {
+      handler_(std::move(connection));
+    }
+  });
 }
 
 }  // namespace twinrender

@@ -33,8 +33,11 @@ constexpr int unsent_size_max = 256 * 1024;
 class RequestStream final : public httplib::Stream {
  public:
   /// Every wait fails once stop_descriptor is readable.
-  RequestStream(int descriptor, int stop_descriptor, std::string_view received)
-      : descriptor_(descriptor), stop_descriptor_(stop_descriptor), received_(received) {}
+  RequestStream(HttpConnection& connection, int stop_descriptor)
+      : connection_(connection),
+        descriptor_(connection.socket.native_handle()),
+        stop_descriptor_(stop_descriptor),
+        received_(connection.received) {}
 
   void set_write_timeout(Duration timeout) { write_timeout_ = timeout; }
   [[nodiscard]] bool has_unread_bytes() const { return !received_.empty(); }
@@ -49,7 +52,16 @@ class RequestStream final : public httplib::Stream {
     return line_size_ > request_header_size_max ? -1 : result;
   }
   ssize_t write(const char* data, std::size_t size) override {
-    return is_writable() ? send(descriptor_, data, size, MSG_DONTWAIT | MSG_NOSIGNAL) : -1;
+    if (!connection_.tls) {
+      return send_bytes(data, size);
+    }
+    const std::optional<Bytes> ciphertext =
+        connection_.encrypt_bytes({reinterpret_cast<const std::uint8_t*>(data), size});
+    ssize_t sent_size = ciphertext ? 0 : -1;
+    for (std::size_t offset = 0; sent_size >= 0 && offset < ciphertext->size(); offset += sent_size) {
+      sent_size = send_bytes(&(*ciphertext)[offset], ciphertext->size() - offset);
+    }
+    return sent_size >= 0 ? static_cast<ssize_t>(size) : -1;
   }
   // No route uses the addresses.
   void get_remote_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
@@ -58,12 +70,20 @@ class RequestStream final : public httplib::Stream {
 
  private:
   ssize_t receive_bytes(char* data, std::size_t size) {
-    if (received_.empty()) {
-      return is_readable() ? recv(descriptor_, data, size, MSG_DONTWAIT) : -1;
+    while (received_.empty()) {
+      connection_.received.clear();
+      if (!is_readable() || !connection_.receive_bytes()) {
+        return -1;
+      }
+      received_ = connection_.received;
     }
     const std::size_t copied_size = received_.copy(data, size);
     received_.remove_prefix(copied_size);
     return static_cast<ssize_t>(copied_size);
+  }
+
+  [[nodiscard]] ssize_t send_bytes(const void* data, std::size_t size) const {
+    return is_writable() ? send(descriptor_, data, size, MSG_DONTWAIT | MSG_NOSIGNAL) : -1;
   }
 
   [[nodiscard]] bool wait_for_event(std::int16_t event, Duration timeout) const {
@@ -71,6 +91,7 @@ class RequestStream final : public httplib::Stream {
     return TEMP_FAILURE_RETRY(poll(requests.data(), requests.size(), timeout / 1ms)) > 0 && requests[1].revents == 0;
   }
 
+  HttpConnection& connection_;
   int descriptor_;
   int stop_descriptor_;
   std::string_view received_;
@@ -130,14 +151,22 @@ bool is_authorized(const HttpSettings& settings, const Request& request) {
 /// The library buffers a body of any size before it finds that no route takes it.
 class RoutedServer : public httplib::Server {
  public:
-  void add_post_path(const std::string& path) { post_paths_.insert(path); }
+  void add_post_path(const std::string& path, std::size_t size_max) { body_size_limits_[path] = size_max; }
+  /// Returns whether a route reads the whole body, so that another request can follow it.
+  [[nodiscard]] bool is_body_consumed(const Request& request) const {
+    const auto limit = request.method == "POST" ? body_size_limits_.find(request.path) : body_size_limits_.end();
+    return !request.has_header("Transfer-Encoding") && !request.has_header("Content-Encoding") &&
+           !request.is_multipart_form_data() &&
+           request.get_header_value<std::uint64_t>("Content-Length") <=
+               (limit != body_size_limits_.end() ? limit->second : 0);
+  }
   [[nodiscard]] bool is_body_limited(const Request& request) const {
     return request.method == "GET" || request.method == "HEAD" ||
-           (request.method == "POST" && post_paths_.contains(request.path));
+           (request.method == "POST" && body_size_limits_.contains(request.path));
   }
 
  private:
-  std::set<std::string> post_paths_;
+  std::map<std::string, std::size_t> body_size_limits_;
 };
 
 /// Passes the body to append in pieces. Returns false after it has set a reply that refuses the body.
@@ -166,7 +195,7 @@ void set_reply(Response& response, int status, const std::string& text) {
 
 void add_post_route(httplib::Server& server, const std::string& path,
                     std::function<void(const Request&, const std::string&, Response&)> handler, std::size_t size_max) {
-  dynamic_cast<RoutedServer&>(server).add_post_path(path);
+  dynamic_cast<RoutedServer&>(server).add_post_path(path, size_max);
   server.Post(path, [handler = std::move(handler), size_max](const Request& request, Response& response,
                                                              const httplib::ContentReader& read_content) {
     std::string body;
@@ -180,7 +209,7 @@ void add_post_route(httplib::Server& server, const std::string& path,
 void add_upload_route(httplib::Server& server, const std::string& path,
                       std::function<void(const Request&, const ByteRope&)> handler,
                       std::function<std::size_t()> get_size_max) {
-  dynamic_cast<RoutedServer&>(server).add_post_path(path);
+  dynamic_cast<RoutedServer&>(server).add_post_path(path, 0);
   server.Post(path, [handler = std::move(handler), get_size_max = std::move(get_size_max)](
                         const Request& request, Response& response, const httplib::ContentReader& read_content) {
     const std::size_t size_max = get_size_max();
@@ -204,11 +233,11 @@ void add_upload_route(httplib::Server& server, const std::string& path,
 class HttpServer::Implementation : private RoutedServer {
  public:
   Implementation(const HttpSettings& settings, const std::function<void(httplib::Server&)>& add_routes)
-      : secret_(settings.secret),
+      : settings_(settings),
         keep_alive_request_start_(fmt::format("GET {} HTTP/1.1\r\n", settings.keep_alive_path)),
         header_reader_(socket_timeout, std::bind_front(&Implementation::queue_request, this)),
         acceptor_(io_context_, settings.address_name, settings.bind_address,
-                  std::bind_front(&HttpHeaderReader::read_header, &header_reader_)),
+                  std::bind_front(&Implementation::accept_connection, this)),
         request_threads_(settings.thread_count) {
     asio::local::connect_pair(stop_reader_, stop_writer_);
     // Without a descriptor here, the library takes the server for stopped and ends a streamed reply. It never closes
@@ -243,34 +272,57 @@ class HttpServer::Implementation : private RoutedServer {
   [[nodiscard]] int get_port() const { return acceptor_.get_port(); }
 
  private:
-  void queue_request(asio::ip::tcp::socket socket, std::string received) {
-    if (request_count_ >= waiting_connection_count_max) {
+  void accept_connection(asio::ip::tcp::socket socket) {
+    std::error_code ignored;
+    std::ignore = socket.set_option(asio::ip::tcp::no_delay(true), ignored);
+    setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &unsent_size_max, sizeof unsent_size_max);
+    header_reader_.read_header({std::move(socket), settings_.create_tls_session
+                                                       ? std::optional(settings_.create_tls_session())
+                                                       : std::nullopt});
+  }
+
+  void queue_request(HttpConnection connection) {
+    if (request_count_ < waiting_connection_count_max) {
+      ++request_count_;
+      asio::post(request_threads_,
+                 [this, connection = std::move(connection)]() mutable { serve_request(std::move(connection)); });
+    }
+  }
+
+  void serve_request(HttpConnection connection) {
+    connection.received = remove_range_fields(connection.received);
+    RequestStream stream(connection, stop_reader_.native_handle());
+    const bool is_last_request =
+        !settings_.is_persistent && !connection.received.starts_with(keep_alive_request_start_);
+    bool is_closed = false;
+    bool is_reusable = false;
+    const bool has_replied = process_request(stream, is_last_request, is_closed, [&](Request& request) {
+      normalize_request(request);
+      const bool is_trusted = has_secret(request, settings_.secret);
+      stream.set_write_timeout(is_trusted ? authorized_write_timeout : socket_timeout);
+      is_reusable = is_trusted && is_body_consumed(request);
+      if (!is_reusable) {
+        request.headers.erase("Connection");
+        request.set_header("Connection", "close");
+      }
+    });
+    --request_count_;
+    is_reusable = is_reusable && !is_last_request && !is_closed && !stream.has_unread_bytes();
+    if (!has_replied || (!is_reusable && !settings_.is_persistent)) {
       return;
     }
-    ++request_count_;
-    asio::post(request_threads_, [this, socket = std::move(socket), received = std::move(received)]() mutable {
-      std::error_code ignored;
-      std::ignore = socket.set_option(asio::ip::tcp::no_delay(true), ignored);
-      setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &unsent_size_max, sizeof unsent_size_max);
-      received = remove_range_fields(received);
-      RequestStream stream(socket.native_handle(), stop_reader_.native_handle(), received);
-      const bool is_last_request = !received.starts_with(keep_alive_request_start_);
-      bool is_closed = false;
-      bool is_trusted = false;
-      const bool has_replied = process_request(stream, is_last_request, is_closed, [&](Request& request) {
-        normalize_request(request);
-        is_trusted = has_secret(request, secret_);
-        stream.set_write_timeout(is_trusted ? authorized_write_timeout : socket_timeout);
-      });
-      --request_count_;
-      if (has_replied && is_trusted && !is_last_request && !is_closed && !stream.has_unread_bytes()) {
-        asio::post(io_context_,
-                   [this, socket = std::move(socket)]() mutable { header_reader_.read_header(std::move(socket)); });
+    connection.received.clear();
+    asio::post(io_context_, [this, is_reusable, connection = std::move(connection)]() mutable {
+      if (is_reusable) {
+        header_reader_.read_header(std::move(connection));
+      } else {
+        shutdown(connection.socket.native_handle(), SHUT_WR);
+        header_reader_.drain_connection({std::move(connection.socket)});
       }
     });
   }
 
-  std::string secret_;
+  HttpSettings settings_;
   std::string keep_alive_request_start_;
   asio::io_context io_context_;
   /// Closing the writer ends the transfers in progress.

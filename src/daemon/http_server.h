@@ -16,6 +16,8 @@ struct Response;
 
 namespace twinrender {
 
+class TlsSession;
+
 void set_reply(httplib::Response& response, int status, const std::string& text);
 
 struct HttpSettings {
@@ -29,6 +31,10 @@ struct HttpSettings {
   std::set<std::string> public_paths;
   /// After a GET of this path with the secret, the connection takes another request. Any other request ends it.
   std::string keep_alive_path;
+  /// Every request with the secret keeps its connection, and a refused body is read to its end.
+  bool is_persistent = false;
+  /// If it is set, the server speaks only HTTPS.
+  std::function<TlsSession()> create_tls_session;
 };
 
 inline constexpr std::size_t request_body_size_max = 64U << 10U;

@@ -25,8 +25,9 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view token_keys_name = "token_keys.toml";
 constexpr std::string_view admin_secret_name = "admin_secret";
+constexpr std::string_view backend_secret_name = "backend_secret";
 constexpr std::string_view authority_name = "authority";
-constexpr std::size_t admin_secret_size_min = 32;
+constexpr std::size_t secret_size_min = 32;
 constexpr std::size_t fingerprint_digit_count = 16;
 constexpr std::size_t pem_file_size_max = 64U << 10U;
 constexpr std::string_view issuing_end_name = "issuing_end_unix_s";
@@ -151,12 +152,27 @@ std::vector<StoredTokenKey>::iterator get_inactive_token_key(std::vector<StoredT
   return key;
 }
 
+std::string load_secret(const fs::path& path, std::string_view command) {
+  std::ifstream file(path);
+  if (!file) {
+    throw InputError(
+        fmt::format("{}: {}; `{}` creates it", path.string(), std::generic_category().message(errno), command));
+  }
+  std::string secret;
+  file >> secret;
+  if (secret.size() < secret_size_min) {
+    throw InputError(fmt::format("{}: the secret must have at least {} characters", path.string(), secret_size_min));
+  }
+  return secret;
+}
+
 }  // namespace
 
 void generate_keys(const fs::path& keys_directory) {
   std::map<fs::path, std::string> files{
       {keys_directory / token_keys_name, format_token_keys({{generate_token_key()}})},
-      {keys_directory / admin_secret_name, format_secret(SystemRandom().draw<SecretKey>()) + '\n'}};
+      {keys_directory / admin_secret_name, format_secret(SystemRandom().draw<SecretKey>()) + '\n'},
+      {keys_directory / backend_secret_name, format_secret(SystemRandom().draw<SecretKey>()) + '\n'}};
   const ClusterCertificates certificates = generate_certificates();
   for (const auto& [role, identity] : {std::pair{authority_name, certificates.authority},
                                        {logic_role, certificates.logic},
@@ -217,19 +233,11 @@ std::string compute_fingerprint(const TokenKey& key) {
 }
 
 std::string load_admin_secret(const fs::path& keys_directory) {
-  const fs::path path = keys_directory / admin_secret_name;
-  std::ifstream file(path);
-  if (!file) {
-    throw InputError(fmt::format("{}: {}; `twinrender keys generate` creates it", path.string(),
-                                 std::generic_category().message(errno)));
-  }
-  std::string secret;
-  file >> secret;
-  if (secret.size() < admin_secret_size_min) {
-    throw InputError(
-        fmt::format("{}: the secret must have at least {} characters", path.string(), admin_secret_size_min));
-  }
-  return secret;
+  return load_secret(keys_directory / admin_secret_name, "twinrender keys generate");
+}
+
+std::string load_backend_secret(const fs::path& keys_directory) {
+  return load_secret(keys_directory / backend_secret_name, "(umask 077; openssl rand -hex 32 > backend_secret)");
 }
 
 TlsFiles get_tls_files(const fs::path& keys_directory, std::string_view role) {

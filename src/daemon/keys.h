@@ -9,7 +9,7 @@
 
 namespace twinrender {
 
-/// Creates a certificate authority, the logic and edge certificates, a token key and the admin secret, all random.
+/// Creates a certificate authority, the logic and edge certificates, a token key and the two secrets, all random.
 /// Throws InputError, and changes nothing, if keys_directory already holds one of them.
 void generate_keys(const std::filesystem::path& keys_directory);
 /// Replaces the three certificates, each atomically and with its owner, group and mode. No private key changes.
@@ -22,6 +22,7 @@ void renew_certificate_files(const std::filesystem::path& keys_directory,
 /// Returns 16 hexadecimal digits that identify key.secret, and reveal neither it nor a key derived from it.
 [[nodiscard]] std::string compute_fingerprint(const TokenKey& key);
 [[nodiscard]] std::string load_admin_secret(const std::filesystem::path& keys_directory);
+[[nodiscard]] std::string load_backend_secret(const std::filesystem::path& keys_directory);
 /// role is logic_role or edge_role.
 [[nodiscard]] TlsFiles get_tls_files(const std::filesystem::path& keys_directory, std::string_view role);
 

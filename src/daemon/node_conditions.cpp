@@ -146,6 +146,13 @@ std::string describe_rule_failure(const LogicStatus& status) {
                "the rules. This notice lasts 10 minutes";
 }
 
+std::string describe_outbox(const LogicStatus& status) {
+  return status.statistics.outbox_fill_ratio < 0.5 ? ""
+                                                   : "over half of the outbox holds events that no backend has "
+                                                     "acknowledged; once it is full, the rules can emit "
+                                                     "none. Check the game's backend";
+}
+
 std::string describe_incompatible_edge(const LogicStatus& status) {
   const std::string& cause = status.statistics.edge_incompatibility;
   return cause.empty() ? "" : fmt::format("an edge gets no feed, since {}. Run one build on all nodes", cause);
@@ -358,6 +365,7 @@ constexpr auto logic_condition_types = std::to_array<ConditionType<LogicStatus>>
     {"rules_rollout", false, describe_rules_rollout},
     {"format_upgrade", false, describe_format_upgrade},
     {"rules_threw", false, describe_rule_failure},
+    {"outbox_filling", false, describe_outbox},
     {"incompatible_edge", false, describe_incompatible_edge},
     {"certificate_expiring", false, describe_certificate_expiry<LogicStatus>},
 });

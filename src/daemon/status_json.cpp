@@ -176,7 +176,8 @@ TWINRENDER_DEFINE_JSON(ReplicaStatus, rules_version, rules_version_max, has_migr
 TWINRENDER_DEFINE_JSON(LogicStatistics, applied_tick, session_count, instance_count, entity_count,
                        subscribed_edge_count, applied_input_count, dropped_command_count, malformed_message_count,
                        feed_byte_count, feed_snapshot_count, peer_byte_count, entry_size_limit, deferred_share,
-                       speculated_input_count, repeated_input_count, input_apply_seconds)
+                       speculated_input_count, repeated_input_count, input_apply_seconds, record_count,
+                       backend_command_count, event_count, refused_event_count, outbox_fill_ratio)
 TWINRENDER_DEFINE_JSON(LogicStatus, id, cluster_name, role, is_ready, cpu_seconds, certificate_expiry_unix_s,
                        conditions, consensus, diagnostics, replica, statistics, commit_latency, members, sites,
                        leased_site_ids, orphaned_session_count)

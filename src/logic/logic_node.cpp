@@ -1,5 +1,6 @@
 #include "logic/logic_node.h"
 
+#include "logic/backend/backend_server.h"
 #include "logic/catch_up_pacer.h"
 #include "logic/consensus/membership.h"
 #include "logic/consensus/peer_messages.h"
@@ -88,6 +89,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
       report_applied_state();
     }
     feed_.send_tick(now, *events);
+    backends_.add_results(*events);
     const std::optional<TimePoint> seal_time = sequencer_ ? sequencer_->retire_entry(state_.get_tick()) : std::nullopt;
     if (seal_time && commit_latencies_.size() < commit_latency_count_max) {
       commit_latencies_.push_back(now - *seal_time);
@@ -386,7 +388,13 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
       }
     }
     confirm_states();
-    feed_.set_enabled(now_, status.is_caught_up && !replica_.get_halt() && !replica_.is_disputed());
+    const bool is_serving = status.is_caught_up && !replica_.get_halt() && !replica_.is_disputed();
+    feed_.set_enabled(now_, is_serving);
+    if (const Bytes commands = backends_.serve_requests(now_, is_serving, confirmation_.get_confirmed_state().tick,
+                                                        confirmation_.get_rejected_tick());
+        !commands.empty()) {
+      accept_commands(commands);
+    }
     if (const ClockFloor& floor = state_.get_clock_floor(); sequencer_) {
       clock_.enforce_floor(now_, get_leader_epoch(), floor.generation_offset,
                            floor.tick + prediction_tick_count_max + 1);
@@ -468,6 +476,9 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     for (const Command& command :
          operator_requests_->take_commands(now_, feed_lags.empty() ? TickCount{} : feed_lags.back())) {
       accept_commands(encode_message(command));
+    }
+    for (const SessionId session_id : state_.get_backend().logins.get_closing_sessions()) {
+      accept_commands(encode_message(Command(FinishCloseCommand{session_id})));
     }
     const TickEntry header{.tick = last_sealed_tick_,
                            .clock_epoch = reading.epoch,
@@ -581,6 +592,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   /// Each peer's ReplicaReport::replica_id at its last reply to this process.
   std::map<NodeId, std::uint32_t> live_replica_ids_;
   FeedServer feed_;
+  BackendServer backends_{state_,
+                          extend_hash(extend_hash(0, settings_.consensus.node_id), settings_.consensus.random_seed)};
   EdgePositions edge_positions_;  ///< Only while consensus_ needs them.
   LostCommitDetector lost_commits_{settings_.consensus};
   CatchUpPacer pacer_;
@@ -630,6 +643,10 @@ void LogicNode::handle_edge_disconnect(ConnectionId connection_id) {
   implementation_->lost_commits_.handle_disconnect(connection_id);
 }
 
+void LogicNode::handle_backend_request(TimePoint now, BackendRequest request) {
+  implementation_->process_event(now, [&] { implementation_->backends_.add_request(now, std::move(request)); });
+}
+
 void LogicNode::handle_disk_completion(TimePoint now, const DiskCompletion& completion) {
   implementation_->process_event(now, [&] { implementation_->consensus_.handle_disk_completion(now, completion); });
 }
@@ -646,6 +663,7 @@ void LogicNode::handle_timeout(TimePoint now) {
 TimePoint LogicNode::get_deadline() const {
   const Implementation& node = *implementation_;
   return std::min({node.consensus_.get_deadline(), node.get_seal_deadline(), node.pacer_.get_deadline(),
+                   node.backends_.get_deadline(),
                    node.find_forwarding_target() != nullptr ? node.forwarding_time_ : never});
 }
 
@@ -720,6 +738,10 @@ Consensus& LogicNode::get_consensus() {
   return implementation_->consensus_;
 }
 
+const LogicState& LogicNode::get_state() const {
+  return implementation_->state_;
+}
+
 const SiteList& LogicNode::get_sites() const {
   return implementation_->state_.get_sites();
 }
@@ -735,6 +757,7 @@ const SessionTable& LogicNode::get_sessions() const {
 LogicStatistics LogicNode::get_statistics() const {
   const LogicState& state = implementation_->state_;
   const ApplyStatistics& inputs = state.get_input_applier().get_statistics();
+  const BackendState& backend = state.get_backend();
   const FeedServerStatistics feed = implementation_->feed_.get_statistics();
   return {.applied_tick = state.get_tick(),
           .session_count = state.get_sessions().get_session_count(),
@@ -753,6 +776,11 @@ LogicStatistics LogicNode::get_statistics() const {
           .peer_byte_count = implementation_->statistics_.peer_byte_count,
           .entry_size_limit = implementation_->get_applied_limits().entry_size,
           .deferred_share = implementation_->get_applied_limits().deferred_share / deferred_share_scale,
+          .record_count = backend.records.get_record_count(),
+          .backend_command_count = backend.producers.get_command_count(),
+          .event_count = backend.outbox.get_end().sequence,
+          .refused_event_count = backend.outbox.get_refused_event_count(),
+          .outbox_fill_ratio = static_cast<double>(backend.outbox.get_size()) / outbox_size_max,
           .edge_incompatibility = feed.edge_incompatibility};
 }
 

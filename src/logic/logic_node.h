@@ -1,5 +1,6 @@
 #pragma once
 
+#include "logic/backend/backend_requests.h"
 #include "logic/consensus/consensus.h"
 #include "logic/operator_requests.h"
 #include "logic/replica_status.h"
@@ -43,6 +44,11 @@ struct LogicStatistics {
   /// The LoadLimits of the last applied entry. The share is from 0 to 1.
   std::size_t entry_size_limit = 0;
   double deferred_share = 0;
+  std::size_t record_count = 0;
+  std::uint64_t backend_command_count = 0;
+  std::uint64_t event_count = 0;
+  std::uint64_t refused_event_count = 0;
+  double outbox_fill_ratio = 0;
   std::string edge_incompatibility;  ///< See FeedServerStatistics.
 };
 
@@ -58,6 +64,8 @@ class LogicNode {
   /// A connection exists from its first message until handle_edge_disconnect(). Its id is never reused.
   void handle_edge_message(TimePoint now, ConnectionId connection_id, ByteView message);
   void handle_edge_disconnect(ConnectionId connection_id);
+  /// The request must be within the limits of protocol/backend_commands.h.
+  void handle_backend_request(TimePoint now, BackendRequest request);
   void handle_disk_completion(TimePoint now, const DiskCompletion& completion);
   void handle_timeout(TimePoint now);
   /// May change with every other call.
@@ -78,6 +86,8 @@ class LogicNode {
   /// A halted node serves no edge and takes no part in Raft. It still answers its peers' rejoin gates.
   [[nodiscard]] ReplicaStatus get_replica_status() const;
   [[nodiscard]] Consensus& get_consensus();
+  /// It may be ahead of the confirmed state.
+  [[nodiscard]] const LogicState& get_state() const;
   [[nodiscard]] const SiteList& get_sites() const;
   [[nodiscard]] std::vector<RegisterSiteCommand> list_lease_owners() const;
   [[nodiscard]] const SessionTable& get_sessions() const;

@@ -5,6 +5,8 @@ namespace twinrender {
 void PendingSessionChanges::add_command(const Command& command) {
   if (const auto* close = std::get_if<CloseCommand>(&command)) {
     changing_entry_numbers_[close->session_id] = sealed_entry_count_ + 1;
+  } else if (const auto* finish = std::get_if<FinishCloseCommand>(&command)) {
+    changing_entry_numbers_[finish->session_id] = sealed_entry_count_ + 1;
   } else if (const auto* attach = std::get_if<AttachCommand>(&command);
              attach != nullptr && attach->replaced_incarnation_id) {
     changing_entry_numbers_[attach->session_id] = sealed_entry_count_ + 1;

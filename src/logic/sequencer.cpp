@@ -22,6 +22,9 @@ bool Sequencer::add_command(const Command& command, ByteView encoding) {
   if (twinrender::get_format_version(command) > format_version_) {
     return true;
   }
+  if (std::holds_alternative<BackendCommand>(command)) {
+    return backend_queue_.add_command(command, format_version_);
+  }
   const bool is_full =
       other_records_.size() >= limits_.entry_size || get_queued_size() + encoding.size() > entry_size_max;
   // A restore's own command has no epoch, and no client of this cluster has seen its tick.
@@ -107,6 +110,7 @@ Bytes Sequencer::seal_entry(TimePoint now, TickEntry header) {
   encode_inputs(inputs, entry, commands, indexed_inputs);
   commands.insert(commands.end(), other_records_.begin(), other_records_.end());
   other_records_.clear();
+  backend_queue_.take_commands(commands);
   if (std::exchange(is_holding_report_lost_, false) && header.tick <= holding_report_.tick) {
     append_tagged_message(commands, Command(holding_report_), format_version_);
   }

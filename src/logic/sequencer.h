@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "logic/backend/backend_queue.h"
 #include "logic/pending_session_changes.h"
 
 namespace twinrender {
@@ -104,6 +105,7 @@ class Sequencer {
   /// The bytes of other_records_ that take nothing from the inputs, since RestoreSender limits them itself.
   std::size_t restore_part_size_ = 0;
   Bytes other_records_;
+  BackendQueue backend_queue_;
   std::vector<AttachKey> queued_attaches_;
   std::deque<EntryRecord> sealed_entries_;
   IdTable<InputRecord> inputs_;

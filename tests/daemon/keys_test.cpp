@@ -32,7 +32,7 @@ TEST_F(KeysTest, only_the_owner_can_read_secrets) {
       ++private_file_count;
     }
   }
-  EXPECT_EQ(private_file_count, 5);
+  EXPECT_EQ(private_file_count, 6);
 }
 
 TEST_F(KeysTest, each_cluster_has_its_own_secrets) {

@@ -3,7 +3,7 @@ file(GLOB sources CONFIGURE_DEPENDS targets/*.cpp)
 add_library(fuzz_targets STATIC ${sources} ${PROJECT_SOURCE_DIR}/src/sdk/settings_conversion.cpp)
 target_include_directories(fuzz_targets PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(fuzz_targets PUBLIC twinrender_video twinrender_creatures twinrender_dashboard twinrender_emulation twinrender_runner
-  twinrender_simulator)
+  twinrender_simulator ZLIB::ZLIB)
 
 twinrender_add_test(fuzz fuzz_targets)
 

@@ -23,6 +23,7 @@ struct FuzzTarget {
 [[nodiscard]] std::vector<FuzzTarget> list_file_targets();
 [[nodiscard]] std::vector<FuzzTarget> list_connection_targets();
 [[nodiscard]] std::vector<FuzzTarget> list_admin_targets();
+[[nodiscard]] std::vector<FuzzTarget> list_backend_targets();
 [[nodiscard]] std::vector<FuzzTarget> list_video_targets();
 [[nodiscard]] std::vector<FuzzTarget> list_gateway_targets();
 
@@ -30,7 +31,7 @@ struct FuzzTarget {
   std::vector<FuzzTarget> targets;
   for (const auto& group : {list_network_targets(), list_decoder_targets(), list_game_targets(), list_storage_targets(),
                             list_state_targets(), list_file_targets(), list_connection_targets(), list_admin_targets(),
-                            list_video_targets(), list_gateway_targets()}) {
+                            list_backend_targets(), list_video_targets(), list_gateway_targets()}) {
     targets.insert(targets.end(), group.begin(), group.end());
   }
   return targets;

@@ -106,7 +106,27 @@ class RandomProgramGame : public MarkerGame {
         }
         return 0;
       default:
+        return run_backend_step(world, avatar_id, random);
+    }
+  }
+
+  std::uint64_t run_backend_step(World& world, EntityId avatar_id, std::uint64_t random) const {
+    const api::AccountId owner_id = extend_hash(random, 10) % 2 * draw_shared_id(random);
+    const RecordKey key = draw_shared_id(random + 1);
+    switch (extend_hash(random, 11) % 5) {
+      case 0:
+        world.put_record(owner_id, key, encode_message(random));
         return 0;
+      case 1:
+        world.remove_record(owner_id, key);
+        return 0;
+      case 2:
+        return world.emit_event(encode_message(random)) ? 1 : 0;
+      case 3:
+        world.close_session(extend_hash(random, 12) % 16 == 0 ? avatar_id : 0);
+        return 0;
+      default:
+        return hash_bytes(world.find_record(owner_id, key).value_or(ByteView()));
     }
   }
 

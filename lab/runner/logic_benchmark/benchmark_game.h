@@ -36,6 +36,9 @@ class BenchmarkGame final : public ForwardingGame, private GameLogic {
   [[nodiscard]] EntityId predict_input_target(const Entity& avatar, api::Tick tick, ByteView payload) const override {
     return rules_.predict_input_target(avatar, tick, payload);
   }
+  void apply_backend_command(World& world, std::string_view producer, ByteView payload) const override {
+    rules_.apply_backend_command(world, producer, payload);
+  }
   void handle_timer(World& world, EntityId id) const override;
   void close_session(World& world, api::SessionId session_id) const override {
     rules_.close_session(world, session_id);

@@ -4,6 +4,8 @@ namespace twinrender {
 
 void SpeculativeWorld::reset(const RulesWorld& base) {
   store_ = &base.get_entities();
+  set_backend(base.get_backend());
+  effects_.clear();
   reads_.clear();
   writes_.clear();
   queries_.clear();
@@ -11,7 +13,11 @@ void SpeculativeWorld::reset(const RulesWorld& base) {
 }
 
 void SpeculativeWorld::finish_transaction() {
-  transaction_ends_.push_back({reads_.size(), writes_.size(), queries_.size(), std::exchange(is_abandoned_, false)});
+  if (has_effects()) {
+    effects_.push_back(take_effects());
+  }
+  transaction_ends_.push_back(
+      {reads_.size(), writes_.size(), queries_.size(), effects_.size(), std::exchange(is_abandoned_, false)});
   local_entities_.clear();
   written_ids_.clear();
 }
@@ -108,6 +114,12 @@ bool SpeculativeWorld::try_commit(std::size_t transaction_index, RulesWorld& wor
   if (end.is_abandoned || std::ranges::any_of(get_slice(reads_, &TransactionEnd::read_count), is_written) ||
       std::ranges::any_of(get_slice(queries_, &TransactionEnd::query_count), has_other_result)) {
     return false;
+  }
+  for (const CallEffects& effects : get_slice(effects_, &TransactionEnd::effect_count)) {
+    if (!effects.is_current(world.get_backend())) {
+      return false;
+    }
+    world.apply_effects(effects);
   }
   for (const Write& write : get_slice(writes_, &TransactionEnd::write_count)) {
     if (write.kind == WriteKind::set_timer) {

@@ -14,7 +14,7 @@ using WrittenIds = absl::flat_hash_set<EntityId>;
 /// sees the stores and its own writes, which is a state that a serial order could produce.
 ///
 /// A transaction is valid if it would read the same after its predecessors. Its writes are then those of a serial run.
-class SpeculativeWorld final : public World {
+class SpeculativeWorld final : public EffectWorld {
  public:
   /// Discards all transactions.
   void reset(const RulesWorld& base);
@@ -66,6 +66,7 @@ class SpeculativeWorld final : public World {
     std::size_t read_count = 0;
     std::size_t write_count = 0;
     std::size_t query_count = 0;
+    std::size_t effect_count = 0;
     bool is_abandoned = false;
   };
 
@@ -83,6 +84,7 @@ class SpeculativeWorld final : public World {
   mutable std::vector<EntityId> reads_;
   std::vector<Write> writes_;
   mutable std::vector<Query> queries_;
+  std::vector<CallEffects> effects_;  ///< At most one per transaction.
   std::vector<TransactionEnd> transaction_ends_;
 
   // Of the current transaction.

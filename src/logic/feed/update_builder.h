@@ -52,6 +52,8 @@ class UpdateBuilder {
     std::vector<CellKey> vacated_cells;
     SiteNeighborhood sites;
     Bytes inputs;
+    /// The records that the next update restates. A session without a key gets all of its account's.
+    std::vector<std::pair<SessionId, std::optional<RecordKey>>> changed_records;
     FeedUpdate update;
     std::uint64_t update_count = 0;
   };
@@ -60,6 +62,8 @@ class UpdateBuilder {
   void add_entity_changes(const EntityStore& entities);
   void prefetch_changes(std::span<const EntityChange> changes) const;
   void add_session_snapshot(BootId boot_id, Edge& edge, SessionId session_id);
+  void add_record_changes();
+  [[nodiscard]] std::vector<RecordChange> take_record_changes(Edge& edge) const;
   void move_avatar(Edge& edge, SessionId session_id, std::optional<CellKey> cell_key);
   void acquire_neighborhood(Edge& edge, CellKey center);
   void release_neighborhood(Edge& edge, CellKey center);

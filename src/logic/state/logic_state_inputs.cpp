@@ -35,6 +35,9 @@ void LogicState::accept_input(const InputCommand& command, ByteView payload) {
 }
 
 void LogicState::accept_next_input(Session& session, std::uint16_t unconfirmed_count, ByteView payload) {
+  if (backend_.logins.is_closing(session.id)) {
+    return;
+  }
   session.inputs.append_input(get_tick(), unconfirmed_count, payload);
   session.activity_entry_number = entry_number_;
   ++applied_input_count_;

@@ -30,8 +30,8 @@ std::optional<std::string> LogicState::find_restore_refusal(const Backup& backup
   return std::nullopt;
 }
 
-bool LogicState::try_migrate_entities(EntityStore& entities, RulesVersion source_version, RulesVersion target_version) {
-  RulesWorld world(entities, rule_failures_);
+bool LogicState::try_migrate_world(RulesWorld world, RulesVersion source_version, RulesVersion target_version) {
+  EntityStore& entities = world.get_mutable_entities();
   const bool is_migrated = world.try_call("migrate_state", 0, [&] {
     // Every caller discards the entities after a failure, so they need no undo log.
     entities.commit_transaction();
@@ -49,7 +49,9 @@ bool LogicState::try_migrate_entities(EntityStore& entities, RulesVersion source
 bool LogicState::try_migrate_rules(RulesVersion version, Tick tick) {
   const Tick own_tick = get_tick();
   entities_.begin_tick(tick);
-  const bool is_migrated = try_migrate_entities(entities_, rules_version_, version);
+  // The backup's branch may have given the next sequence numbers to other events than those of the migration.
+  backend_.outbox.start_branch(tick);
+  const bool is_migrated = try_migrate_world(get_world(), rules_version_, version);
   entities_.begin_tick(own_tick);
   rules_version_ = is_migrated ? version : rules_version_;
   return is_migrated;
@@ -109,7 +111,10 @@ void LogicState::replace_world(const CompletedRestore& restore) {
     return;
   }
   restored.entities_.begin_tick(get_tick());
-  if (!try_migrate_entities(restored.entities_, restored.rules_version_, rules_version_)) {
+  restored.backend_.outbox.inherit_first_branch(backend_.outbox);
+  restored.backend_.outbox.start_branch(extend_hash(backend_.outbox.get_end().get_branch_id(), get_tick()));
+  if (!try_migrate_world({restored.entities_, restored.backend_, rule_failures_}, restored.rules_version_,
+                         rules_version_)) {
     return;
   }
   // After the exchange of the tables, restored has those of the replaced world.
@@ -123,6 +128,9 @@ void LogicState::replace_world(const CompletedRestore& restore) {
     disposer_.dispose_object(std::exchange(replaced_world_, std::move(world)));
   }
   swap_tables(restored);
+  for (const SessionId session_id : restored.backend_.logins.list_revoked_sessions()) {
+    std::ignore = apply_operation(SessionRevocation{session_id});
+  }
   entry_number_ = restored.entry_number_;
   // No delayed input of the discarded history may match.
   sessions_.set_incarnation_numbers(get_incarnation_number(get_tick(), 0));

@@ -15,28 +15,33 @@ constexpr std::uint32_t snapshot_version = 7;
 void LogicState::save_tables(WireWriter& writer) const {
   sessions_.save(writer);
   entities_.save(writer);
+  backend_.save(writer);
 }
 
 void LogicState::start_table_snapshots() {
   sessions_.start_snapshot();
   entities_.start_snapshot();
+  backend_.start_snapshot();
 }
 
 bool LogicState::append_table_part(Bytes& output) {
-  return sessions_.append_snapshot_part(output) && entities_.append_snapshot_part(output);
+  return sessions_.append_snapshot_part(output) && entities_.append_snapshot_part(output) &&
+         backend_.append_snapshot_part(output);
 }
 
 bool LogicState::load_table_part(WireReader& reader, std::uint32_t version) {
-  return sessions_.load_part(reader, version) && entities_.load_part(reader);
+  return sessions_.load_part(reader, version) && entities_.load_part(reader) &&
+         (version < 7 || backend_.load_part(reader));
 }
 
 void LogicState::swap_tables(LogicState& other) {
   std::swap(sessions_, other.sessions_);
   std::swap(entities_, other.entities_);
+  std::swap(backend_, other.backend_);
 }
 
 std::size_t LogicState::estimate_table_size() const {
-  return sessions_.estimate_snapshot_size() + entities_.estimate_snapshot_size();
+  return sessions_.estimate_snapshot_size() + entities_.estimate_snapshot_size() + backend_.estimate_snapshot_size();
 }
 
 std::size_t LogicState::estimate_snapshot_size() const {

@@ -1,14 +1,19 @@
 #pragma once
 
+#include "logic/backend/effect_world.h"
 #include "logic/replica_status.h"
 #include "logic/state/entity_store.h"
 
 namespace twinrender {
 
 /// The rules' view of a node's stores. Each call of the rules is one transaction.
-class RulesWorld final : public World {
+class RulesWorld final : public EffectWorld {
  public:
-  RulesWorld(EntityStore& entities, RuleFailures& failures) : entities_(entities), failures_(failures) {}
+  /// A trial reads backend, and discards its changes of it.
+  RulesWorld(EntityStore& entities, BackendState& backend, RuleFailures& failures, bool is_trial = false)
+      : entities_(entities), backend_(backend), failures_(failures), is_trial_(is_trial) {
+    set_backend(backend);
+  }
 
   [[nodiscard]] api::Tick get_tick() const override { return entities_.get_tick(); }
   [[nodiscard]] const Entity* find_entity(EntityId id) const override { return entities_.find_entity(id); }
@@ -31,6 +36,9 @@ class RulesWorld final : public World {
     try {
       call();
       entities_.commit_transaction();
+      if (has_effects()) {
+        apply_effects(take_effects());
+      }
       return true;
     } catch (const std::exception& error) {
       record_failure(function_name, id, error.what());
@@ -38,16 +46,26 @@ class RulesWorld final : public World {
       record_failure(function_name, id, "no std::exception");
     }
     entities_.roll_back_transaction();
+    take_effects();
     return false;
   }
 
   [[nodiscard]] const EntityStore& get_entities() const { return entities_; }
+  [[nodiscard]] EntityStore& get_mutable_entities() { return entities_; }
+  [[nodiscard]] const BackendState& get_backend() const { return backend_; }
+  void apply_effects(CallEffects effects) {
+    if (!is_trial_) {
+      effects.apply_changes(backend_, get_tick());
+    }
+  }
 
  private:
   void record_failure(const char* function_name, EntityId id, std::string_view message);
 
   EntityStore& entities_;
+  BackendState& backend_;
   RuleFailures& failures_;
+  bool is_trial_;
 };
 
 }  // namespace twinrender

@@ -63,7 +63,10 @@ void SessionTable::reset_lifetimes(std::uint64_t entry_number) {
 void SessionTable::discard_tombstones(std::uint64_t entry_number) {
   while (!tombstones_.empty() && entry_number - tombstones_.front().entry_number >= tombstone_entry_count) {
     request_tick_min_ = tombstones_.front().tick + 1;
-    closing_ticks_.erase(tombstones_.front().session_id);
+    // A new login may have opened and closed the session again.
+    if (get_closing_tick_max(tombstones_.front().session_id) == tombstones_.front().tick) {
+      closing_ticks_.erase(tombstones_.front().session_id);
+    }
     tombstones_.pop_front();
   }
 }

@@ -24,7 +24,7 @@ struct ClusterKeys {
 };
 
 /// Adds those that RFC 5280 requires. issuer equals certificate for the authority.
-bool add_extensions(X509* certificate, X509* issuer) {
+bool add_extensions(X509* certificate, X509* issuer, std::string_view name) {
   X509V3_CTX context{};
   X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
   const auto add_extension = [&](int id, const char* value) {
@@ -37,7 +37,8 @@ bool add_extensions(X509* certificate, X509* issuer) {
          add_extension(NID_key_usage, is_authority ? "critical,keyCertSign,cRLSign" : "critical,digitalSignature") &&
          add_extension(NID_subject_key_identifier, "hash") &&
          (is_authority || (add_extension(NID_authority_key_identifier, "keyid:always") &&
-                           add_extension(NID_ext_key_usage, "serverAuth,clientAuth")));
+                           add_extension(NID_ext_key_usage, "serverAuth,clientAuth") &&
+                           add_extension(NID_subject_alt_name, fmt::format("DNS:{}", name).c_str())));
 }
 
 /// A null issuer makes the self-signed certificate of the authority.
@@ -56,7 +57,7 @@ CertificatePointer create_certificate(std::string_view common_name, EVP_PKEY* ke
           X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_commonName, MBSTRING_ASC, name.data(),
                                      name.size(), -1, 0) == 1 &&
           X509_set_issuer_name(certificate, X509_get_subject_name(issuer)) == 1 &&
-          X509_set_pubkey(certificate, key) == 1 && add_extensions(certificate, issuer) &&
+          X509_set_pubkey(certificate, key) == 1 && add_extensions(certificate, issuer, common_name) &&
           X509_sign(certificate, authority_key, EVP_sha256()) > 0,
       "signing a certificate");
   return result;

@@ -25,6 +25,9 @@ class TlsContext {
   /// Throws InputError with the file and cause.
   explicit TlsContext(const TlsFiles& files, ValidityPeriod period = ValidityPeriod::ignored);
 
+  /// Makes a server's sessions demand no certificate.
+  void accept_anonymous_clients() { SSL_CTX_set_verify(context_.get(), SSL_VERIFY_NONE, nullptr); }
+
   /// Returns when the node's certificate or its authority's expires, whichever is first.
   [[nodiscard]] std::int64_t get_expiry_unix_s() const { return expiry_unix_s_; }
 

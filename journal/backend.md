@@ -1,0 +1,61 @@
+# Connecting a game's backend
+
+Nothing entered the world but a player's input, and nothing left it. Rules that exported a catch as a side effect did so on every
+voter and again at each replay: five catches gave 20 records. An inventory of 32-byte entities appeared in other players' scenes and
+displaced their monsters. An account id as the session id blocked the next login for 60 s, and no player could be removed.
+
+## Results come from the log
+
+A node could answer a repeated batch or a gap from its own state. A follower that lags would then report a gap for a batch that another node
+has just confirmed. Instead every request, also a repeat or an empty batch, becomes a command with a random id, and the node that holds the
+connection replies when it has applied that command and a quorum has confirmed the tick. That is linearizable on any node, needs no reply
+message between nodes, and costs one commit per request.
+
+Batches have their own queue at the leader. In the queue of the other commands, one batch of 128 KiB would exceed an entry's least size limit and
+drop that tick's attaches.
+
+## Cursors
+
+| Option | Why not |
+| --- | --- |
+| A sequence number | A restore reuses the numbers. |
+| The history id and a tick | A cold copy changes the history id only if an edge survived. Restoring the replaced world again is no cut at one tick. |
+| A running hash of the events | It detects a rollback, but does not tell from where. |
+| Branches, listed in the reply | Each backend would have to compute the common ancestor. |
+| **Branches, inside the cursor** | Chosen. The server computes the last common event, and a cursor has about 15 characters per branch. |
+
+A branch starts with each restore, recovery and clock epoch. A new epoch follows every cold start, so an undetected cold copy is covered, unless both
+starts draw the same 16 random bits at the same term and tick. One branch per leader term would cover memory snapshots too, but a day's elections
+would push a backup's branch out of the list.
+
+Two first designs were wrong:
+
+- A node that has not applied a restore yet sees a cursor with an unknown branch, exactly as a restored node does, and would report a rollback and
+  serve discarded events. So a node commits an empty command before it reports any rollback.
+- Unrelated cursors first counted as a rollback of everything. After the loss of all disks, a backend would have deleted its database between
+  the bootstrap and the restore. They now get an error.
+
+## Closing a session from the rules
+
+An entry names sessions by their index in the table, which the leader predicts for the entries in flight, and a removal moves the last session.
+A removal by the rules is unpredictable, so inputs in flight would reach another player. The rules only mark the session, which stops its inputs,
+and the leader logs the removal when it sees the mark. Making the session expire early needs no command, but must wait out 60 entries in flight and the expiry's scan, about 2 s.
+
+## The account
+
+A longer ticket would change every handshake's size and the released credentials. The account and its tag travel in the attach request instead, 18 bytes,
+and a spare bit of the ticket says that they must be there. Accounts are not in `Session`, which fills its two cache lines.
+
+The log has no wall clock and tokens have no issue time, so a revocation names the session id and lasts for the longest lifetime that the API issues.
+
+## Records
+
+A key is (owner, number). With one key space and an owner attribute, an account's records would need a second index and a change of owner its own feed
+logic. A call of the rules buffers its changes of records and events, rather than logging their undo: the same buffer serves a call that throws, the
+trial of a migration and [speculative execution](../docs/rules.md).
+
+## HTTPS
+
+cpp-httplib's own TLS server gives each connection a thread and reads a header of any size, which the admin server already avoids. That server got TLS on
+memory buffers instead, so a handshake occupies no request thread. A refused body is read to its end, since closing a socket with unread bytes resets it and
+the client loses the reply.

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "daemon/backend_json.h"
+#include "daemon/cluster_config.h"
+#include "daemon/http_server.h"
+#include "logic/logic_node.h"
+#include "runtime/tls/connection.h"
+
+namespace twinrender {
+
+/// A logic node's HTTPS API for the game's backend. TLS and JSON run on its own threads, and only parsed requests reach
+/// the event loop. See docs/backend.md.
+class BackendService {
+ public:
+  /// Throws InputError if a key is missing, and std::system_error if it cannot listen.
+  BackendService(const ClusterConfig& cluster, const LogicConfig& config, const Game& game, LocalNode& local_node,
+                 LogicNode& node);
+  ~BackendService() { is_stopping_ = true; }
+
+  /// Any thread may call it.
+  void reload_certificates();
+
+ private:
+  void add_routes(httplib::Server& server);
+  /// Passes request to the node, and waits for the reply to its callback.
+  template <typename Reply>
+  [[nodiscard]] Reply call_node(auto request);
+  void submit_batch(const std::string& body, httplib::Response& response);
+  void read_events(EventQuery query, httplib::Response& response);
+  void issue_client_settings(const CredentialsRequest& request, httplib::Response& response);
+  /// An error in the edges' configuration must not keep the node from starting.
+  [[nodiscard]] nlohmann::ordered_json get_video_settings();
+  /// Returns the advertised sites, as of at most a second ago, or none until the node has caught up.
+  [[nodiscard]] std::shared_ptr<const SiteList> fetch_sites();
+
+  const ClusterConfig& cluster_;
+  LocalNode& local_node_;
+  LogicNode& node_;
+  const Game& game_;
+  std::atomic<bool> is_stopping_ = false;
+  std::atomic<std::size_t> poll_count_ = 0;
+  std::mutex mutex_;  ///< Guards the next four.
+  nlohmann::ordered_json video_settings_;
+  TlsContext tls_;
+  std::shared_ptr<const SiteList> sites_;
+  TimePoint sites_time_ = distant_past;
+  HttpServer server_;
+};
+
+}  // namespace twinrender

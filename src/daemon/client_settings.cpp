@@ -1,0 +1,55 @@
+#include "daemon/client_settings.h"
+
+#include "gateway/dtls_certificate.h"
+#include "protocol/errors.h"
+#include "runtime/address_text.h"
+#include "video/scaled_game.h"
+
+namespace twinrender {
+
+CommonVideoSettings get_common_video_settings(const ClusterConfig& config, const Game& game) {
+  const auto get_codec_name = [&](const EdgeSettings& settings) {
+    return settings.codec_name.empty() ? game.get_profile().default_codec_name : settings.codec_name;
+  };
+  const EdgeSettings first = config.edges.empty() ? EdgeSettings{} : config.edges.front().settings;
+  for (const EdgeConfig& edge : config.edges) {
+    const EdgeSettings& settings = edge.settings;
+    if (get_codec_name(settings) != get_codec_name(first)) {
+      throw InputError(fmt::format("site {:?} has codec={:?} and the first site has codec={:?}; a client has one codec",
+                                   settings.site.id, get_codec_name(settings), get_codec_name(first)));
+    }
+    if (settings.frame_scale != first.frame_scale) {
+      throw InputError(
+          fmt::format("site {:?} has frame_scale={} and the first site has frame_scale={}; a client has one frame size",
+                      settings.site.id, settings.frame_scale, first.frame_scale));
+    }
+  }
+  return {get_codec_name(first), first.frame_scale};
+}
+
+nlohmann::ordered_json format_video_settings(const ClusterConfig& config, const Game& game) {
+  const auto [codec_name, frame_scale] = get_common_video_settings(config, game);
+  const GameProfile profile = scale_game(game, frame_scale)->get_profile();
+  const FrameFormat& format = profile.frame_format;
+  // The id is a string, since many JSON parsers round integers above 2^53.
+  return {{"compatibility_id", std::to_string(profile.compatibility_id)},
+          {"frame_format", {{"width", format.width}, {"height", format.height}, {"has_alpha", format.has_alpha}}},
+          {"codec", codec_name}};
+}
+
+nlohmann::ordered_json format_site(const SiteDescriptor& site, const Address& address) {
+  return {{"id", site.id},
+          {"latitude", site.position.latitude},
+          {"longitude", site.position.longitude},
+          {"address", format_address(address)}};
+}
+
+nlohmann::ordered_json format_certificate_fingerprints(std::span<const TokenKey> keys) {
+  nlohmann::ordered_json fingerprints;
+  for (const TokenKey& key : keys) {
+    fingerprints[std::to_string(key.id)] = DtlsCertificate(key).compute_fingerprint();
+  }
+  return fingerprints;
+}
+
+}  // namespace twinrender

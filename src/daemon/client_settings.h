@@ -1,0 +1,23 @@
+// The settings that a client needs, as `client-settings` and the backend API give them.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "daemon/cluster_config.h"
+
+namespace twinrender {
+
+struct CommonVideoSettings {
+  std::string codec_name;
+  std::uint32_t frame_scale = 1;
+};
+
+/// Throws InputError if two edges of config differ in them, since no client could use both.
+CommonVideoSettings get_common_video_settings(const ClusterConfig& config, const Game& game);
+/// Returns the part of a client's settings that precedes its sites. Throws like get_common_video_settings().
+[[nodiscard]] nlohmann::ordered_json format_video_settings(const ClusterConfig& config, const Game& game);
+[[nodiscard]] nlohmann::ordered_json format_site(const SiteDescriptor& site, const Address& address);
+/// A browser needs the fingerprint of the edges' certificate for each token key.
+[[nodiscard]] nlohmann::ordered_json format_certificate_fingerprints(std::span<const TokenKey> keys);
+
+}  // namespace twinrender

@@ -1,0 +1,155 @@
+#include "logic/backend/backend_server.h"
+
+#include "logic/backend/backend_queue.h"
+#include "protocol/overloaded.h"
+
+namespace twinrender {
+namespace {
+
+constexpr Duration resubmission_interval = 100ms;
+/// It outlasts a failover. A backend then tries another node.
+constexpr Duration confirmation_gap_max = 1s;
+
+}  // namespace
+
+void BackendServer::add_request(TimePoint now, BackendRequest request) {
+  if (auto* query = std::get_if<EventRequest>(&request)) {
+    const TimePoint wait_end_time = now + query->query.wait_time;
+    queries_.push_back({std::move(*query), wait_end_time});
+    return;
+  }
+  auto& [operation, callback] = std::get<OperationRequest>(request);
+  const auto convert_cursor = [&](EventCursor& cursor) -> BackendOperation {
+    // This node may lag behind the cursor. If it lags by a branch, the log refuses the command.
+    const EventCursor end{std::numeric_limits<std::uint64_t>::max(), get_outbox().get_end().branches};
+    return EventAcknowledgement{find_common_sequence(cursor, end).value_or(0)};
+  };
+  add_operation(now,
+                std::visit(Overloaded{convert_cursor, [](auto& other) -> BackendOperation { return std::move(other); }},
+                           operation),
+                std::move(callback));
+}
+
+void BackendServer::add_operation(TimePoint now, BackendOperation operation, ResultCallback callback) {
+  if (operation_size_ >= backend_queue_size_max) {
+    callback({.error = BackendError::unavailable});
+    return;
+  }
+  request_id_ = extend_hash(request_id_, 0);
+  const Command command = BackendCommand{request_id_, get_outbox().get_end().get_branch_id(), std::move(operation)};
+  operations_.push_back({request_id_, encode_message(command), std::move(callback), now + backend_request_timeout});
+  operation_size_ += operations_.back().record.size();
+}
+
+void BackendServer::add_results(const TickEvents& events) {
+  for (const auto& [request_id, result] : events.backend_results) {
+    const auto operation = std::ranges::find(operations_, request_id, &PendingOperation::request_id);
+    if (operation != operations_.end() && !operation->result) {
+      operation->result = result;
+    }
+  }
+}
+
+Bytes BackendServer::serve_requests(TimePoint now, bool is_enabled, Tick confirmed_tick, Tick rejected_tick) {
+  is_enabled_ = is_enabled;
+  serving_time_ = now;
+  if (std::exchange(confirmed_tick_, confirmed_tick) != confirmed_tick && is_enabled) {
+    expiry_time_ = now + confirmation_gap_max;
+  }
+  if (const std::uint64_t id = get_outbox().get_end().get_branch_id(); std::exchange(branch_id_, id) != id) {
+    branch_tick_ = state_.get_tick();
+  }
+  operations_.remove_if([&](PendingOperation& operation) {
+    std::optional<BackendResult> result = find_result(now, operation, rejected_tick);
+    if (result) {
+      operation_size_ -= operation.record.size();
+      operation.callback(std::move(*result));
+    }
+    return result.has_value();
+  });
+  queries_.remove_if([&](PendingQuery& query) {
+    std::optional<EventPage> page = find_page(now, query);
+    if (page) {
+      query.request.callback(std::move(*page));
+    }
+    return page.has_value();
+  });
+  Bytes records;
+  for (PendingOperation& operation : operations_) {
+    if (!operation.result && now >= operation.submit_time) {
+      operation.submit_time = now + resubmission_interval;
+      records.insert(records.end(), operation.record.begin(), operation.record.end());
+    }
+  }
+  return records;
+}
+
+std::optional<BackendResult> BackendServer::find_result(TimePoint now, PendingOperation& operation,
+                                                        Tick rejected_tick) const {
+  if (operation.result && operation.result->tick <= rejected_tick) {
+    operation.result.reset();
+  }
+  if (is_enabled_ && operation.result && operation.result->tick <= confirmed_tick_) {
+    return std::move(operation.result);
+  }
+  if (now >= std::min(operation.deadline, expiry_time_)) {
+    return BackendResult{.error = BackendError::unavailable};
+  }
+  return std::nullopt;
+}
+
+std::optional<EventPage> BackendServer::find_page(TimePoint now, PendingQuery& query) {
+  if (query.barrier == Barrier::pending) {
+    return std::nullopt;
+  }
+  if (query.barrier == Barrier::failed || now >= expiry_time_) {
+    return EventPage{.error = BackendError::unavailable};
+  }
+  if (!is_enabled_ || confirmed_tick_ < branch_tick_) {
+    return std::nullopt;
+  }
+  const Outbox& outbox = get_outbox();
+  const EventCursor& end = outbox.get_end();
+  const std::optional<EventCursor>& cursor = query.request.query.cursor;
+  const std::optional<std::uint64_t> common_sequence =
+      cursor ? find_common_sequence(*cursor, end) : outbox.get_acknowledged_sequence();
+  if (cursor && query.barrier == Barrier::absent &&
+      (common_sequence != cursor->sequence ||
+       std::ranges::count(end.branches, cursor->get_branch_id(), &Branch::id) == 0)) {
+    // A node that lags looks like one that was restored, until it has applied a command that is newer than the cursor.
+    query.barrier = Barrier::pending;
+    add_operation(now, EventAcknowledgement{}, [&query](const BackendResult& result) {
+      query.barrier = result.tick != 0 ? Barrier::passed : Barrier::failed;
+    });
+    return query.barrier == Barrier::failed ? std::optional(EventPage{.error = BackendError::unavailable})
+                                            : std::nullopt;
+  }
+  if (!common_sequence) {
+    return EventPage{.error = BackendError::unknown_cursor};
+  }
+  const std::uint64_t start_sequence = std::max(*common_sequence, outbox.get_acknowledged_sequence());
+  EventPage page{.rolled_back_count = cursor ? cursor->sequence - *common_sequence : 0,
+                 .missed_count = start_sequence - *common_sequence,
+                 .first_sequence = start_sequence + 1};
+  const std::size_t count = outbox.read_events(start_sequence, confirmed_tick_, query.request.query.event_count_max,
+                                               page_size_max, page.events);
+  if (count + page.rolled_back_count + page.missed_count == 0 && now < query.wait_end_time &&
+      (!cursor || cursor->get_branch_id() == branch_id_)) {
+    return std::nullopt;
+  }
+  page.cursor = {start_sequence + count, end.branches};
+  return page;
+}
+
+TimePoint BackendServer::get_deadline() const {
+  TimePoint deadline = operations_.empty() && queries_.empty() ? never : expiry_time_;
+  for (const PendingOperation& operation : operations_) {
+    deadline = std::min({deadline, operation.deadline, operation.result ? never : operation.submit_time});
+  }
+  for (const PendingQuery& query : queries_) {
+    deadline = std::min(deadline, query.wait_end_time > serving_time_ ? query.wait_end_time : never);
+  }
+  return deadline;
+}
+
+}  // namespace twinrender

@@ -1,0 +1,243 @@
+#include "logic/backend/backend_server.h"
+
+#include <gmock/gmock.h>
+
+#include "backend/audited_game.h"
+#include "support/feed_cluster.h"
+
+namespace twinrender {
+namespace {
+
+using testing::ElementsAre;
+
+/// Emits another event than the other builds.
+class DivergingGame final : public AuditedGame {
+ public:
+  using AuditedGame::AuditedGame;
+
+  void apply_backend_command(World& world, std::string_view /*producer*/, ByteView payload) const override {
+    std::ignore = world.emit_event(payload);
+  }
+};
+
+struct BackendBuilds {
+  MarkerGame marker_game;
+  AuditedGame audited_game{marker_game};
+  DivergingGame diverging_game{marker_game};
+};
+
+class BackendServerTest : public testing::Test, public BackendBuilds, public FeedCluster {
+ protected:
+  BackendServerTest() {
+    for (std::size_t index = 0; index < node_count; ++index) {
+      restart_node(index, audited_game);
+    }
+    run_for(3s);
+    move_leader_from_first_node();
+  }
+
+  template <typename Reply>
+  std::shared_ptr<std::optional<Reply>> start_request(std::size_t index, auto request) {
+    const auto reply = std::make_shared<std::optional<Reply>>();
+    request.callback = [reply](Reply value) {
+      EXPECT_FALSE(*reply);
+      *reply = std::move(value);
+    };
+    nodes[index]->logic->handle_backend_request(now, std::move(request));
+    return reply;
+  }
+  template <typename Reply>
+  Reply await_reply(const std::shared_ptr<std::optional<Reply>>& reply) {
+    for (const TimePoint end = now + 10s; !*reply && now < end; run_for(1ms)) {
+      for (const auto& node : nodes) {
+        for (const auto& [time, message] : node->downlink.messages) {
+          feed_text.append(message.begin(), message.end());
+        }
+      }
+    }
+    return reply->value();
+  }
+  BackendResult submit_payloads(std::size_t index, std::vector<Bytes> payloads) {
+    BackendResult result = await_reply(start_request<BackendResult>(
+        index, OperationRequest{CommandBatch{"test", next_sequence, std::move(payloads)}}));
+    next_sequence = std::max(next_sequence, result.next_sequence);
+    return result;
+  }
+  BackendResult submit_echo(std::size_t index, std::uint8_t event_count = 1) {
+    return submit_payloads(index, {encode_audit_command(AuditCommand::echo, event_count, next_sequence)});
+  }
+  EventPage read_events(std::size_t index, EventQuery query = {}) {
+    return await_reply(start_request<EventPage>(index, EventRequest{std::move(query)}));
+  }
+  void log_in(SessionId session_id, AccountId account_id, BootId edge_id = boot_id) {
+    AttachCommand command = make_join(session_id, edge_id);
+    command.account_id = account_id;
+    command.token_expiry_unix_s = 100;
+    client.submit_command(command);
+    run_for(100ms);
+  }
+  [[nodiscard]] std::vector<std::string> list_scene_records(SessionId session_id) const {
+    Scene scene;
+    version->find_session(session_id)->add_account(scene);
+    std::vector<std::string> texts;
+    for (const SceneRecord& record : scene.records) {
+      texts.emplace_back(record.data.begin(), record.data.end());
+    }
+    return texts;
+  }
+  [[nodiscard]] std::uint64_t hash_view(SessionId session_id) const {
+    VisibilityCache cache;
+    std::vector<const Entity*> entities;
+    return version->collect_visible_entities(*version->find_session(session_id), cache, entities);
+  }
+
+  std::uint64_t next_sequence = 1;
+  std::string feed_text;  ///< What the nodes have sent to the edge during await_reply().
+};
+
+TEST_F(BackendServerTest, every_node_commits_a_command_within_two_ticks_and_serves_its_event) {
+  for (std::size_t index = 0; index < node_count; ++index) {
+    const TimePoint start_time = now;
+    const BackendResult result = submit_echo(index);
+    EXPECT_LT(now - start_time, 2 * tick_period);
+    const EventPage page = read_events(index, {.cursor = EventCursor{index, read_events(index).cursor.branches}});
+    EXPECT_EQ(page.cursor.sequence, index + 1);
+    EXPECT_THAT(result.command_ticks, ElementsAre(decode_message<OutboxEvent>(page.events).value().tick));
+  }
+}
+
+TEST_F(BackendServerTest, long_poll_ends_with_the_first_event_or_its_wait_time) {
+  TimePoint start_time = now;
+  const EventPage empty_page = read_events(0, {.wait_time = 5s});
+  EXPECT_EQ(empty_page.error, BackendError::none);
+  EXPECT_NEAR((now - start_time) / 1ms, 5000, 2);
+  const auto poll =
+      start_request<EventPage>(0, EventRequest{{.cursor = empty_page.cursor, .event_count_max = 2, .wait_time = 5s}});
+  start_time = now;
+  submit_echo(1, 3);
+  EXPECT_EQ(await_reply(poll).cursor.sequence, 2);
+  EXPECT_LT(now - start_time, 3 * tick_period);
+}
+
+TEST_F(BackendServerTest, acknowledgement_discards_events_and_an_older_cursor_learns_that) {
+  const EventCursor start = read_events(0).cursor;
+  submit_echo(0, 200);
+  const EventCursor middle = read_events(0, {.event_count_max = 150}).cursor;
+  EXPECT_EQ(await_reply(start_request<BackendResult>(0, OperationRequest{middle})).error, BackendError::none);
+  EXPECT_EQ(read_events(0).first_sequence, 151);
+  const EventPage page = read_events(0, {start});
+  EXPECT_EQ(page.missed_count, 150);
+  EXPECT_EQ(page.cursor.sequence, 200);
+}
+
+TEST_F(BackendServerTest, command_survives_the_death_of_the_leader) {
+  kill_node(find_leader());
+  EXPECT_EQ(submit_echo(0).error, BackendError::none);
+  EXPECT_EQ(read_events(0).cursor.sequence, 1);
+}
+
+TEST_F(BackendServerTest, isolated_node_fails_its_requests_within_a_second) {
+  const std::size_t index = find_leader();
+  nodes[index]->is_isolated = true;
+  const TimePoint start_time = now;
+  const auto poll = start_request<EventPage>(index, EventRequest{{.wait_time = 10s}});
+  EXPECT_EQ(submit_echo(index).error, BackendError::unavailable);
+  EXPECT_EQ(await_reply(poll).error, BackendError::unavailable);
+  EXPECT_LT(now - start_time, 1100ms);
+}
+
+TEST_F(BackendServerTest, lagging_node_reports_no_rollback_for_a_cursor_from_another_node) {
+  nodes[0]->ingress_delay = 300ms;
+  run_for(500ms);
+  const std::size_t leader_index = find_leader();
+  submit_echo(leader_index);
+  const EventPage page = read_events(0, {read_events(leader_index).cursor});
+  EXPECT_EQ(page.error, BackendError::none);
+  EXPECT_EQ(page.rolled_back_count, 0);
+  EXPECT_EQ(page.cursor.sequence, 1);
+}
+
+TEST_F(BackendServerTest, diverged_node_reveals_neither_a_result_nor_an_event) {
+  restart_node(0, diverging_game);
+  run_for(3s);
+  const auto poll = start_request<EventPage>(0, EventRequest{{.wait_time = 10s}});
+  EXPECT_EQ(submit_echo(0).error, BackendError::unavailable);
+  EXPECT_EQ(await_reply(poll).error, BackendError::unavailable);
+  EXPECT_EQ(read_events(1).cursor.sequence, 1);
+}
+
+TEST_F(BackendServerTest, cursor_of_another_world_is_refused_and_acknowledges_nothing) {
+  submit_echo(0);
+  const EventCursor cursor{1, {{123}}};
+  EXPECT_EQ(read_events(0, {cursor}).error, BackendError::unknown_cursor);
+  std::ignore = await_reply(start_request<BackendResult>(0, OperationRequest{cursor}));
+  EXPECT_EQ(read_events(0).first_sequence, 1);
+}
+
+TEST_F(BackendServerTest, edge_receives_only_the_records_of_its_own_accounts) {
+  log_in(1, 7);
+  log_in(2, 8);
+  log_in(3, 9, boot_id.get_value() + 1);
+  submit_payloads(0,
+                  {encode_put_record(7, 2, "second of 7"), encode_put_record(7, 1, "first of 7"),
+                   encode_put_record(8, 1, "of 8"), encode_put_record(9, 1, "secret of another edge"),
+                   encode_put_record(10, 1, "secret of no session"), encode_put_record(0, 1, "secret of the rules")});
+  // The edge takes a snapshot from another node.
+  kill_node(0);
+  std::ignore = read_events(1, {.wait_time = 500ms});
+  EXPECT_THAT(list_scene_records(1), ElementsAre("first of 7", "second of 7"));
+  EXPECT_THAT(list_scene_records(2), ElementsAre("of 8"));
+  EXPECT_NE(feed_text.find("first of 7"), std::string::npos);
+  EXPECT_EQ(feed_text.find("secret"), std::string::npos);
+}
+
+TEST_F(BackendServerTest, scenes_and_their_hashes_follow_the_records) {
+  submit_payloads(0, {encode_put_record(7, 1, "before the login")});
+  log_in(1, 7);
+  log_in(2, 7);
+  EXPECT_THAT(list_scene_records(2), ElementsAre("before the login"));
+  const std::uint64_t first_hash = hash_view(1);
+  submit_payloads(0, {encode_put_record(7, 1, "a"), encode_put_record(7, 1, "b"), encode_put_record(7, 2, "")});
+  run_for(50ms);
+  EXPECT_THAT(list_scene_records(1), ElementsAre("b", ""));
+  EXPECT_THAT(list_scene_records(2), ElementsAre("b", ""));
+  EXPECT_NE(hash_view(1), first_hash);
+  submit_payloads(0, {encode_put_record(7, 1, "before the login"),
+                      encode_audit_command(AuditCommand::remove_record, std::uint64_t{7}, RecordKey{2})});
+  run_for(50ms);
+  EXPECT_EQ(hash_view(1), first_hash);
+}
+
+// An entry names a session by its index, and a removal moves the last session to the vacated index.
+TEST_F(BackendServerTest, closes_by_the_rules_misdirect_no_input_in_flight) {
+  constexpr std::uint64_t session_count = 200;
+  for (SessionId id = 1; id <= session_count; id = id.get_value() + 1) {
+    client.submit_command(make_join(id, boot_id));
+  }
+  run_for(100ms);
+  for (const auto& node : nodes) {
+    node->egress_delay = 20ms;
+  }
+  std::vector<Bytes> closes;
+  for (std::uint64_t id = 1; id <= session_count; id += 2) {
+    closes.push_back(encode_audit_command(AuditCommand::close_session, id));
+  }
+  const auto reply = start_request<BackendResult>(0, OperationRequest{CommandBatch{"test", 1, closes}});
+  constexpr std::uint64_t input_count = 20;
+  for (std::uint64_t sequence = 1; sequence <= input_count; ++sequence, run_for(tick_period)) {
+    for (std::uint64_t id = 2; id <= session_count; id += 2) {
+      client.submit_command(InputCommand{id, sequence, 0,
+                                         MarkerGame::encode_position({static_cast<std::int32_t>(id), 0}),
+                                         version->find_session(id)->incarnation_number});
+    }
+  }
+  run_for(300ms);
+  EXPECT_EQ(version->list_instances().size(), session_count / 2);
+  for (const auto& [id, epoch] : version->list_instances()) {
+    EXPECT_EQ(version->find_session(id)->input_sequence, input_count);
+    EXPECT_EQ(version->find_session(id)->avatar.position.east_cm, id.get_value());
+  }
+}
+
+}  // namespace
+}  // namespace twinrender
