@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
 """Grows a large world under the load of `twinrender benchmark logic`, and operates on it, on this machine.
 
-For each phase it prints the duration, and for each voter the longest event of its main thread in CPU time, which a busy
-machine does not lengthen. The skipped ticks and commit latencies are in wall-clock time. Exits with 1 after an
-election, an event of over 16 ms outside a restore, or a catch-up of over 60 s.
+For each phase it prints the duration, and for each voter and learner the longest event of its main thread in CPU time.
+The skipped ticks and commit latencies are in wall-clock time. Exits with 1 after an election, an event of over 16 ms
+outside a restore, or a catch-up of over 60 s.
 """
 
 import argparse
 import json
+import math
 import os
 import re
 import shutil
@@ -28,8 +29,8 @@ EVENT_LIMIT_S = 0.016
 CATCH_UP_LIMIT_S = 60
 TIMEOUT_S = 600
 PLAYERS_PER_LOAD = 40_000
+PLAYERS_PER_SERVER = 56
 ADDED_NODE_PORT = 16_000
-ENTITY_SIZE = 68
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 Histogram = dict[float, int]
@@ -64,16 +65,19 @@ class LargeWorld:
         self.cleanup = cleanup
         self.has_failed = False
         self.peak_disk_size = 0
+        node_count = options.voters + options.learners
         self.benchmark = self.start_process(
             "benchmark", "logic", "--load", options.load, "--entities", options.entities, "--voters", options.voters,
-            "--edges", options.edges, "--duration", 5 * TIMEOUT_S, "--data-directory", directory)
+            "--learners", options.learners, "--players-per-server", PLAYERS_PER_SERVER,
+            "--extent-cm", round(50 * math.sqrt(options.entities / options.density)),
+            "--duration", 5 * TIMEOUT_S, "--data-directory", directory)
         self.config_path: Path = self.wait_until(lambda: next(directory.glob("*/cluster.toml"), None))
-        self.wait_until(lambda: len(list(self.config_path.parent.glob("logic-*.log"))) == options.voters)
+        self.wait_until(lambda: len(list(self.config_path.parent.glob("logic-*.log"))) == node_count)
         config = tomllib.loads(self.config_path.read_text())
         self.nodes = {node["id"]: node for node in config["logic"]}
-        self.voter_ids = list(self.nodes)
+        self.node_ids = list(self.nodes)
         self.secret = (self.config_path.parent / config["keys_directory"] / "admin_secret").read_text().strip()
-        self.wait_until(lambda: all(self.get_status(node_id).get("is_ready") for node_id in self.voter_ids))
+        self.wait_until(lambda: all(self.get_status(node_id).get("is_ready") for node_id in self.node_ids))
 
     def start_process(self, *arguments: object, stderr: int | None = None) -> subprocess.Popen[bytes]:
         process = subprocess.Popen([self.options.program, *map(str, arguments)], stderr=stderr)
@@ -121,7 +125,7 @@ class LargeWorld:
         rows = [list(map(int, line.split()[1:9])) for line in Path("/proc/stat").read_text().splitlines()
                 if line.split()[0] in core_names]
         metrics = {node_id: self.wait_until(lambda: self.request_text(node_id, "/metrics"))
-                   for node_id in self.voter_ids}
+                   for node_id in self.node_ids}
         return Sample(time.monotonic(), sum(row[7] for row in rows), sum(sum(row) for row in rows),
                       self.wait_until(lambda: self.get_status(1)),
                       {node_id: parse_histogram(text, "event_cpu_seconds") for node_id, text in metrics.items()},
@@ -137,12 +141,12 @@ class LargeWorld:
 
         duration_s = after.time_s - before.time_s
         event_times_s = [find_upper_bound(before.event_times[node_id], after.event_times[node_id])
-                         for node_id in self.voter_ids]
+                         for node_id in self.node_ids]
         long_event_count = sum(sign * (histogram[float("inf")] - histogram[EVENT_LIMIT_S])
                                for sign, sample in ((-1, before), (1, after))
                                for histogram in sample.event_times.values())
         commit_latency_s = max(find_upper_bound(before.commit_latencies[node_id], after.commit_latencies[node_id])
-                               for node_id in self.voter_ids)
+                               for node_id in self.node_ids)
         election_count = get_increase("consensus", "term")
         print(json.dumps({
             "phase": name, "duration_s": round(duration_s, 1),
@@ -166,8 +170,16 @@ class LargeWorld:
 
     def wait_for_snapshots(self) -> None:
         paths = [self.config_path.parent / self.nodes[node_id]["data_directory"] / "snapshot"
-                 for node_id in self.voter_ids]
-        self.wait_until(lambda: all(path.stat().st_size >= ENTITY_SIZE * self.options.entities for path in paths))
+                 for node_id in self.node_ids]
+        # Each new snapshot is a new file.
+        inodes = {path: path.stat().st_ino for path in paths}
+
+        def have_all_changed() -> bool:
+            for path in [path for path, inode in inodes.items() if path.stat().st_ino != inode]:
+                del inodes[path]
+            return not inodes
+
+        self.wait_until(have_all_changed)
 
     def back_up_world(self) -> None:
         self.run_command("backup", self.directory / "world.backup")
@@ -215,7 +227,9 @@ def main() -> int:
     parser.add_argument("program", type=lambda name: shutil.which(name) or name, help="Such as twinrender")
     parser.add_argument("--entities", type=int, default=10_000_000)
     parser.add_argument("--load", type=float, default=1, help="Multiple of 40,000 players")
-    parser.add_argument("--edges", type=int, default=12)
+    parser.add_argument("--density", type=float, default=0.125,
+                        help="Entities per square meter. The default is that of 10 million among 2,000 sites")
+    parser.add_argument("--learners", type=int, default=3)
     parser.add_argument("--voters", type=int, default=3)
     parser.add_argument("--phases", nargs="+", choices=operations, default=["snapshots", "backup", "catch-up"],
                         help="They follow the growth. A restore needs an earlier backup")
@@ -225,7 +239,7 @@ def main() -> int:
     with tempfile.TemporaryDirectory(dir=options.data_directory.resolve()) as directory, ExitStack() as cleanup:
         world = LargeWorld(options, Path(directory), cleanup)
         world.measure_phase("growth", world.grow_world)
-        world.join_players()
+        world.measure_phase("joins", world.join_players)
         for name in options.phases:
             world.measure_phase(name, lambda: operations[name](world))
         world.print_resources()

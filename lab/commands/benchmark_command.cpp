@@ -45,6 +45,8 @@ void add_rules_load_options(CLI::App& command, RulesLoad& load) {
       ->check(CLI::NonNegativeNumber);
   command.add_option("--entities", load.entity_count, "Number of added entities, spread evenly over the city")
       ->check(CLI::Range(0, 100'000'000));
+  command.add_option("--extent-cm", load.extent_cm, "Their largest offset from the city's center; 0 for its own")
+      ->check(CLI::NonNegativeNumber);
 }
 
 /// The machines of a run come from a file or from two lists.
@@ -104,8 +106,6 @@ void add_node_command(CLI::App& parent, CommandContext& context) {
   CLI::App* command = parent.add_subcommand("node", "Run a logic node whose rules have an added load");
   command->option_defaults()->always_capture_default();
   add_rules_load_options(*command, *load);
-  command->add_option("--extent-cm", load->extent_cm, "The added entities lie within this distance of the origin")
-      ->check(CLI::NonNegativeNumber);
   const CLI::Option* id = command->add_option("--id", "The id of its [[logic]] table")->required()->type_name("N");
   const CLI::Option* bootstrap = command->add_flag("--bootstrap")->description("Create a new cluster");
   set_config_callback(*command, [&context, load, id, bootstrap](const ClusterConfig& config) {

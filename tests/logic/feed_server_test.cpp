@@ -36,6 +36,36 @@ class FeedServerTest : public testing::Test, public LogicScript, public MessageS
   ConnectionId last_connection_id = 0;
 };
 
+TEST(FeedServer, spreads_the_subscriptions_of_a_large_world_over_ticks) {
+  static constexpr std::int32_t spacing_cm = 100'000;
+  struct DenseGame final : MarkerGame {
+    Entity open_session(World& world, api::SessionId session_id, ByteView payload) const override {
+      const Entity avatar = MarkerGame::open_session(world, session_id, payload);
+      for (std::int64_t index = 0; index < subscribed_entities_per_tick_max; ++index) {
+        world.put_entity({.id = game_entity_bit | session_id << 32U | index, .position = avatar.position});
+      }
+      return avatar;
+    }
+  };
+  struct SilentSender final : MessageSender {
+    void send_message(ConnectionId /*connection_id*/, Bytes /*message*/) override {}
+  };
+  const DenseGame game;
+  LogicState state(game.get_profile(), game);
+  std::ignore =
+      state.apply_entry({.tick = 1, .commands = encode_commands({make_join(1, 1), make_join(2, 2, {spacing_cm, 0})})});
+  const TickClock clock;
+  SilentSender sender;
+  FeedServer server(state, clock, sender);
+  server.set_enabled({}, true);
+  for (const ConnectionId id : {1, 2}) {
+    ASSERT_TRUE(server.handle_request({}, id, {feed_protocol_versions, 15'000, id, 1}));
+  }
+  EXPECT_EQ(server.get_statistics().subscribed_edge_count, 1U);
+  server.send_tick(TimePoint(2 * tick_period), state.apply_entry({.tick = 2}));
+  EXPECT_EQ(server.get_statistics().subscribed_edge_count, 2U);
+}
+
 TEST_F(FeedServerTest, answers_nothing_until_enabled) {
   FeedRequest request = make_request(10, 1);
   request.ping_time = 1s;

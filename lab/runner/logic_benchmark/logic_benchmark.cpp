@@ -95,14 +95,14 @@ ClusterConfig create_cluster_files(const LogicBenchmarkSettings& settings, const
   return config;
 }
 
-std::vector<std::string> list_node_arguments(const RulesLoad& load, std::int32_t extent_cm) {
+std::vector<std::string> list_node_arguments(const RulesLoad& load, std::int32_t city_extent_cm) {
   return {"benchmark",
           "node",
           fmt::format("--rule-cost-us={}", load.cost_us),
           fmt::format("--find-nearest={}", nearest_query_names.at(static_cast<std::size_t>(load.query_kind))),
           fmt::format("--find-nearest-range-cm={}", load.query_range_cm),
           fmt::format("--entities={}", load.entity_count),
-          fmt::format("--extent-cm={}", extent_cm)};
+          fmt::format("--extent-cm={}", load.extent_cm != 0 ? load.extent_cm : city_extent_cm)};
 }
 
 /// Returns the time that the creation of the entities takes, with a margin of a half.

@@ -141,9 +141,12 @@ void FeedServer::try_start_stream(TimePoint now, ConnectionId connection_id, Con
   }
   const Duration snapshot_interval = tick_period / static_cast<int>(get_snapshots_per_tick_max(connections_.size()));
   if (snapshot_allowance_.get_balance(now) >= snapshot_interval) {
-    snapshot_allowance_.spend(now, snapshot_interval);
     connection.is_streaming = true;
-    builder_.add_edge(connection.boot_id, connection.visible_entity_count_max, connection.site_position);
+    const std::size_t entity_count =
+        builder_.add_edge(connection.boot_id, connection.visible_entity_count_max, connection.site_position);
+    const Duration entity_interval =
+        Duration(tick_period) * static_cast<std::int64_t>(entity_count) / subscribed_entities_per_tick_max;
+    snapshot_allowance_.spend(now, std::max(snapshot_interval, entity_interval));
     ++statistics_.snapshot_count;
     queue_update(connection_id, take_update(now, connection));
   }

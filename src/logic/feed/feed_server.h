@@ -15,6 +15,9 @@ constexpr std::size_t get_snapshots_per_tick_max(std::size_t connection_count) {
   return std::max<std::size_t>(6, connection_count / 32);
 }
 
+/// In a large world, this limits the subscriptions of a tick instead. They then take about 5 ms of it.
+inline constexpr std::int64_t subscribed_entities_per_tick_max = 80'000;
+
 struct FeedServerStatistics {
   std::size_t subscribed_edge_count = 0;
   std::uint64_t byte_count = 0;

@@ -17,7 +17,9 @@ class UpdateBuilder {
 
   /// Starts the edge's interest, and makes its next update a snapshot. Requires that it is not subscribed.
   /// The other parameters are those of FeedRequest.
-  void add_edge(BootId boot_id, std::uint32_t visible_entity_count_max, std::optional<GeoPosition> site_position = {});
+  /// Returns the number of entities that it has loaded or encoded, to which its time is proportional.
+  std::size_t add_edge(BootId boot_id, std::uint32_t visible_entity_count_max,
+                       std::optional<GeoPosition> site_position = {});
   void remove_edge(BootId boot_id);
   /// Adds members to the next update of every subscribed edge, and to every later snapshot.
   void set_members(std::vector<FeedNode> members);
@@ -85,6 +87,7 @@ class UpdateBuilder {
   absl::btree_set<CellKey> crowded_cells_;
   std::vector<EntityChange> visible_changes_;
   RowChanges row_changes_;
+  std::size_t loaded_entity_count_ = 0;  ///< Of all cells that have become viewed.
 };
 
 }  // namespace twinrender

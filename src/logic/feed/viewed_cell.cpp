@@ -8,6 +8,9 @@
 namespace twinrender {
 namespace {
 
+/// The cache misses of this many entities overlap.
+constexpr std::size_t batch_size = 32;
+
 /// Copies the first size bytes of patches. output has room for patch_size_max bytes.
 std::uint8_t* copy_patch(ByteView patches, std::size_t size, std::uint8_t* output) {
   // A constant size needs no call, and suffices for most patches.
@@ -24,7 +27,6 @@ std::uint8_t* copy_patch(ByteView patches, std::size_t size, std::uint8_t* outpu
 
 ViewedCell::ViewedCell(const EntityStore& entities, CellKey key)
     : entities_(entities), key_(key), ids_(entities.list_cell_entity_ids(key)) {
-  constexpr std::size_t batch_size = 32;
   resize_rows(ids_.size());
   const std::span<const EntityId> ids = ids_;
   for (std::size_t index = 0; index < ids.size(); ++index) {
@@ -229,6 +231,18 @@ void ViewedCell::write_changes(const RowChanges& row_changes) {
   change_count_ = 0;
 }
 
+std::size_t ViewedCell::prefetch_insertions(std::span<const EditedRow> edited_rows) const {
+  absl::InlinedVector<EntityId, batch_size> ids;
+  std::size_t row_count = 0;
+  for (; row_count < edited_rows.size() && ids.size() < batch_size; ++row_count) {
+    if (edited_rows[row_count].kind == EditKind::insertion) {
+      ids.push_back(ids_[edited_rows[row_count].row_index]);
+    }
+  }
+  entities_.prefetch_entities(ids);
+  return row_count;
+}
+
 /// Appends the CellChange, unless edited_rows is empty.
 void ViewedCell::encode_change(std::span<const EditedRow> edited_rows, Changes changes, ByteView patches,
                                Bytes& records) const {
@@ -239,13 +253,18 @@ void ViewedCell::encode_change(std::span<const EditedRow> edited_rows, Changes c
   edits.resize(std::max(edits.size(), edited_rows.size() * edit_size_max));
   std::uint8_t* output = edits.data();
   std::size_t next_index = 0;
-  for (const auto [row_index, held_index, change_index, kind] : edited_rows) {
+  std::size_t prefetched_count = 0;
+  for (std::size_t index = 0; index < edited_rows.size(); ++index) {
+    const auto [row_index, held_index, change_index, kind] = edited_rows[index];
     output = write_edit_header(held_index - next_index, kind, output);
     next_index = held_index + (kind == EditKind::insertion ? 0 : 1);
     if (kind == EditKind::update) {
       output =
           copy_patch(patches.subspan(changes[change_index].patch_offset), changes[change_index].patch_size, output);
     } else if (kind == EditKind::insertion) {
+      if (index >= prefetched_count) {
+        prefetched_count = index + prefetch_insertions(edited_rows.subspan(index));
+      }
       const Entity& entity = *entities_.find_entity(ids_[row_index]);
       output = write_patch(entity, find_changed_bytes({}, entity), output);
     }

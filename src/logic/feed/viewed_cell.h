@@ -88,6 +88,8 @@ class ViewedCell {
   void remove_departed_rows(Changes changes);
   /// The result is valid until the next call on this thread.
   [[nodiscard]] CellRows prepare_rows(Changes changes) const;
+  /// Prefetches the entities that the first of edited_rows insert, and returns the number of rows that it has covered.
+  [[nodiscard]] std::size_t prefetch_insertions(std::span<const EditedRow> edited_rows) const;
   void encode_change(std::span<const EditedRow> edited_rows, Changes changes, ByteView patches, Bytes& records) const;
 
   const EntityStore& entities_;
