@@ -29,7 +29,7 @@ The first three rows are from a design study on real processes, with 300 players
 - **No parity and no retransmission.** The first rendering is the redundancy. A frame references its predecessor only while that
   can still be acknowledged in time, so one loss costs one or two stale frames.
 - **Spare capacity.** Second renderings count as frames in the load samples, so the cost per frame and the capacity in sessions do not
-  change. A token bucket keeps the worker under 75% busy while they run. The status tells clients to stop asking, since a request
+  change. Token buckets keep the worker, the cores, the device and the link under 75% while they run. The status tells clients to stop asking, since a request
   alone costs the edge about 4 µs.
 
 ## What failed

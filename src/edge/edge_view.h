@@ -31,6 +31,9 @@ struct StateAtTick {
   Tick state_tick = 0;
 };
 
+/// Optional work keeps each resource below this utilization, and thus below the level at which admission reacts.
+inline constexpr int optional_work_percent_max = 75;
+
 /// What the workers know of their site. Each published copy is immutable.
 struct EdgeView {
   /// The latest versions, oldest first. Clients render a tick at different times, so several are in use at once.
@@ -39,6 +42,8 @@ struct EdgeView {
   Duration feed_delay{};
   std::uint32_t instance_count = 0;
   std::uint8_t pressure = 0;
+  /// The optional frames per instance and tick that the cores, the device and the link have room for, up to 2.
+  float spare_frame_ratio = 0;
   bool is_headroom_claimed = false;  ///< See OverflowClaim.
   /// The reason why sessions are asked to leave. It is false during a drain.
   bool is_slow = false;

@@ -151,18 +151,20 @@ std::size_t RenderWorker::run_due_frames(TimePoint now, std::span<const DueFrame
 }
 
 std::size_t RenderWorker::run_second_renderings(TimePoint now, std::size_t count_max, const RenderLimits& limits) {
-  idle_time_.record_busy_time(now, Duration(context_.counters.busy_ns.get_value()));
-  const bool has_capacity = idle_time_.has_idle_time() && context_.has_spare_capacity(now);
-  context_.has_room_for_second_renderings = has_capacity;
+  second_budget_.refill_tokens(now, Duration(context_.counters.busy_ns.get_value()),
+                               context_.view->spare_frame_ratio * static_cast<double>(instances_.size()));
+  const auto has_capacity = [&] { return second_budget_.has_tokens() && context_.has_spare_capacity(now); };
+  context_.has_room_for_second_renderings = has_capacity();
   std::deque<RoutingId>& requests = context_.second_requests;
   std::size_t count = 0;
   // A request that waits for a frame buffer returns to the end.
   for (std::size_t remaining_count = requests.size(); remaining_count > 0 && count < count_max; --remaining_count) {
     const auto entry = indexes_.find(requests.front());
     requests.pop_front();
-    if (entry != indexes_.end()) {
-      count +=
-          instances_[entry->second]->run_second_rendering(now, has_capacity && count < limits.frame_count_max) ? 1 : 0;
+    if (entry != indexes_.end() &&
+        instances_[entry->second]->run_second_rendering(now, has_capacity() && count < limits.frame_count_max)) {
+      second_budget_.record_frame();
+      ++count;
     }
   }
   return count;

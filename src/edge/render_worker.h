@@ -6,8 +6,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "edge/frame_queue.h"
-#include "edge/idle_time_budget.h"
 #include "edge/render_instance.h"
+#include "edge/second_rendering_budget.h"
 #include "edge/send_queue_limit.h"
 #include "edge/stalls/long_path_detector.h"
 
@@ -60,7 +60,7 @@ class RenderWorker {
   std::map<SecretKey, std::size_t> mask_key_counts_;
   std::deque<RoutingId> completions_;  ///< Taken from WorkerContext::completions.
   SendQueueLimit send_queue_limit_;
-  IdleTimeBudget idle_time_;
+  SecondRenderingBudget second_budget_;
   TimePoint pacing_time_ = distant_past;  ///< When RenderLimits::frame_count_max last held back a frame.
   TimePoint update_time_ = distant_past;
   LongPathDetector long_paths_;

@@ -372,6 +372,10 @@ PoolLimits SiteAdmission::get_pool_limits() const {
 
 void SiteAdmission::fill_view(TimePoint now, EdgeView& view) const {
   view.pressure = drain_rate_ ? shedding_pressure : policy_.get_pressure();
+  const double affordable_count = estimator_.count_shared_resource_instances() *
+                                  std::min(optional_work_percent_max / (100 * site_.settings.utilization_max), 1.0);
+  view.spare_frame_ratio = static_cast<float>(
+      std::clamp(affordable_count / std::max(static_cast<double>(site_.table.get_size()), 1.0) - 1, 0.0, 2.0));
   view.is_headroom_claimed = policy_.is_headroom_claimed(now);
   view.is_slow = !drain_rate_ && rating_.get_slow_cause();
   view.lateness_ms = get_lateness_ms();

@@ -160,6 +160,15 @@ TEST(SecondRendering, yields_to_first_renderings_and_admissions_on_a_full_edge) 
   EXPECT_LE(evaluation.get_figure("missed_refresh_count"), expected.get_figure("missed_refresh_count"));
 }
 
+TEST(SlowFrames, make_no_path_long) {
+  ModifiedCreatures game;
+  game.profile.expected_frame_cost_us = 5000;
+  const Evaluation evaluation = run_scenario(
+      create_riders(8), game, {.configure_edge = [](std::size_t, EdgeSettings& edge) { edge.worker_count = 8; }});
+  expect_handovers_without_freeze(evaluation, 8);
+  expect_guards_passed(evaluation);
+}
+
 TEST(SecondRendering, is_not_requested_on_a_downlink_without_room) {
   Scenario scenario = create_stalling_players(4);
   scenario.link.bandwidth_kbit_per_s = 700;

@@ -62,6 +62,11 @@ class CapacityEstimator {
   /// Returns the instances that the link carries at the mean frame size.
   [[nodiscard]] double get_link_instance_count_max() const { return egress_.get_mean_cost_instance_count_max(); }
   [[nodiscard]] const ResourceEstimator& get_cpu_time() const { return cpu_time_; }
+  /// Returns how many instances the resources that all workers share can serve at utilization_max.
+  [[nodiscard]] double count_shared_resource_instances() const {
+    return std::min(
+        {cpu_time_.get_instance_count_max(), device_time_.get_instance_count_max(), egress_.get_instance_count_max()});
+  }
   /// See EdgeNode::get_handshake_load().
   [[nodiscard]] double get_handshake_load() const;
 
