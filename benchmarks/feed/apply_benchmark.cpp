@@ -50,7 +50,7 @@ class CityLeader {
   Bytes seal_entry(ByteView commands) {
     sequencer_->retire_entry(state_->get_tick());
     std::ignore = visit_commands(
-        commands, [&](const InputPreview& inputs) { sequencer_->prefetch_sessions(inputs.session_ids); },
+        commands, [&](std::span<const SessionId> session_ids) { sequencer_->prefetch_sessions(session_ids); },
         [&](const Command& command, ByteView encoding) { sequencer_->add_command(command, encoding); });
     return sequencer_->seal_entry({}, {.tick = state_->get_tick() + 1});
   }

@@ -114,7 +114,7 @@ void run_logic_tick(benchmark::State& state) {
     measure_stage(state, "sequence_us", [&] {
       sequencer.retire_entry(city.logic.get_tick());
       std::ignore = visit_commands(
-          commands, [&](const InputPreview& inputs) { sequencer.prefetch_sessions(inputs.session_ids); },
+          commands, [&](std::span<const SessionId> session_ids) { sequencer.prefetch_sessions(session_ids); },
           [&](const Command& command, ByteView encoding) { sequencer.add_command(command, encoding); });
       entry = sequencer.seal_entry({}, {.tick = city.logic.get_tick() + 1});
     });

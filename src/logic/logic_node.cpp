@@ -310,9 +310,9 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
 
   /// edge_boot_id is absent for the commands of a peer or an operator.
   void accept_commands(ByteView commands, std::optional<BootId> edge_boot_id = std::nullopt) {
-    const auto prefetch = [&](const InputPreview& inputs) {
+    const auto prefetch = [&](std::span<const SessionId> session_ids) {
       if (sequencer_) {
-        sequencer_->prefetch_sessions(inputs.session_ids);
+        sequencer_->prefetch_sessions(session_ids);
       }
     };
     const auto accept_command = [&](const Command& command, ByteView encoding) {

@@ -20,7 +20,8 @@ void PendingSessionChanges::retire_entry() {
   absl::erase_if(changing_entry_numbers_, [&](const auto& entry) { return entry.second <= retired_entry_count_; });
 }
 
-bool PendingSessionChanges::is_session_stable(const LogicState& state, const Session& session) const {
+bool PendingSessionChanges::is_session_stable(const LogicState& state, const Session& session,
+                                              std::uint32_t session_index) const {
   const std::uint64_t entry_count = sealed_entry_count_ - retired_entry_count_;
   if (entry_count == 0) {
     return true;
@@ -31,7 +32,7 @@ bool PendingSessionChanges::is_session_stable(const LogicState& state, const Ses
   const std::size_t closing_count_max =
       changing_entry_numbers_.size() + entry_count * (sessions.get_session_count() / expiry_slice_count + 1);
   return invalidating_entry_number_ <= retired_entry_count_ &&
-         sessions.get_index(session) + closing_count_max < sessions.get_session_count() &&
+         session_index + closing_count_max < sessions.get_session_count() &&
          !session.is_expired(state.get_entry_number() + entry_count) && !changing_entry_numbers_.contains(session.id);
 }
 

@@ -21,8 +21,9 @@ class PendingSessionChanges {
   void retire_entry();
 
   /// Returns true if session certainly has the same index and incarnation after every sealed entry. state must hold
-  /// session, and have applied exactly the retired entries.
-  [[nodiscard]] bool is_session_stable(const LogicState& state, const Session& session) const;
+  /// session at session_index, and have applied exactly the retired entries.
+  [[nodiscard]] bool is_session_stable(const LogicState& state, const Session& session,
+                                       std::uint32_t session_index) const;
 
  private:
   /// Entries are numbered from 1.

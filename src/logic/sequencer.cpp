@@ -1,5 +1,7 @@
 #include "logic/sequencer.h"
 
+#include <hwy/contrib/sort/vqsort.h>
+
 #include "logic/indexed_inputs.h"
 
 namespace twinrender {
@@ -9,6 +11,7 @@ namespace {
 constexpr std::size_t queued_entry_count_max = 8;
 /// A few slow inputs do not make the queue drop the next ones.
 constexpr std::size_t queue_count_limit_min = 4096;
+constexpr std::size_t prefetch_distance = 12;
 /// However many other commands an entry has, inputs get its size limit divided by this.
 constexpr std::size_t input_share_divisor = 4;
 
@@ -68,14 +71,16 @@ bool Sequencer::add_input(const InputCommand& command, ByteView encoding) {
       queued_inputs_.size() >= queue_count_max / divisor) {
     return false;
   }
+  const std::uint32_t session_index = is_in_flight ? record->session_index : state_.get_sessions().get_index(*session);
   queued_inputs_.push_back({command.session_id, command.sequence, command.incarnation_number,
-                            static_cast<std::uint16_t>(command.sequence - command.confirmed_sequence),
+                            static_cast<std::uint16_t>(command.sequence - command.confirmed_sequence), session_index,
                             static_cast<std::uint32_t>(command.payload.size()),
                             static_cast<std::uint32_t>(encoding.size())});
   if (record == nullptr) {
     record = &inputs_.insert({.id = command.session_id});
   }
   record->incarnation_number = command.incarnation_number;
+  record->session_index = session_index;
   record->sequence = command.sequence;
   record->input_number = dequeued_input_count_ + queued_inputs_.size();
   input_records_.insert(input_records_.end(), encoding.begin(), encoding.end());
@@ -137,6 +142,7 @@ std::vector<Sequencer::QueuedInput> Sequencer::dequeue_inputs(std::size_t size_l
 void Sequencer::encode_inputs(std::span<const QueuedInput> inputs, const EntryRecord& entry, Bytes& commands,
                               Bytes& indexed_inputs) {
   const SessionTable& sessions = state_.get_sessions();
+  const auto records = sessions.get_records();
   // Sorting shortens the indexes' differences. Its direction alternates, so that no session always precedes another.
   const std::uint32_t direction_mask = entry.tick % 2 == 0 ? 0 : ~0U;
   std::vector<IndexedInput> stable_inputs;
@@ -145,24 +151,28 @@ void Sequencer::encode_inputs(std::span<const QueuedInput> inputs, const EntryRe
   sort_keys.reserve(inputs.size());
   std::size_t offset = 0;
   for (std::size_t index = 0; index < inputs.size(); ++index) {
-    if (index % command_batch_size == 0) {
-      sessions.prefetch_sessions(
-          std::span(entry.input_session_ids).subspan(index, std::min(command_batch_size, inputs.size() - index)));
+    if (index + prefetch_distance < inputs.size() && inputs[index + prefetch_distance].session_index < records.size()) {
+      prefetch_object(records[inputs[index + prefetch_distance].session_index]);
     }
     const QueuedInput& input = inputs[index];
     const ByteView record = ByteView(input_records_).subspan(std::exchange(offset, offset + input.size), input.size);
-    const Session* session = sessions.find(input.session_id);
+    // A session that has moved in the table or closed since the input arrived is rare.
+    const bool has_moved = input.session_index >= records.size() || records[input.session_index].id != input.session_id;
+    const Session* session = has_moved ? sessions.find(input.session_id) : &records[input.session_index];
+    const std::uint32_t session_index =
+        has_moved && session != nullptr ? sessions.get_index(*session) : input.session_index;
     if (session == nullptr || session->incarnation_number != input.incarnation_number ||
-        input.sequence <= session->inputs.input_sequence || !session_changes_.is_session_stable(state_, *session)) {
+        input.sequence <= session->inputs.input_sequence ||
+        !session_changes_.is_session_stable(state_, *session, session_index)) {
       commands.insert(commands.end(), record.begin(), record.end());
       continue;
     }
-    const std::uint32_t session_index = sessions.get_index(*session);
     sort_keys.push_back(std::uint64_t{session_index ^ direction_mask} << 32U | stable_inputs.size());
     stable_inputs.push_back({session_index, static_cast<std::uint8_t>(input.sequence.get_value()),
                              input.unconfirmed_count, record.last(input.payload_size)});
   }
-  std::ranges::sort(sort_keys);
+  const hwy::Sorter sort;
+  sort(sort_keys.data(), sort_keys.size(), hwy::SortAscending());
   indexed_inputs.reserve(offset);
   for (IndexedInputCodec codec; const std::uint64_t key : sort_keys) {
     codec.append_input(stable_inputs[static_cast<std::uint32_t>(key)], indexed_inputs);

@@ -66,6 +66,7 @@ class Sequencer {
     InputSequence sequence = 0;
     IncarnationNumber incarnation_number = 0;
     std::uint16_t unconfirmed_count = 0;
+    std::uint32_t session_index = 0;  ///< When the input arrived.
     std::uint32_t payload_size = 0;
     std::uint32_t size = 0;  ///< Of the Command record, which ends with the payload.
   };
@@ -74,6 +75,7 @@ class Sequencer {
   struct InputRecord {
     SessionId id = 0;
     IncarnationNumber incarnation_number = 0;
+    std::uint32_t session_index = 0;
     InputSequence sequence = 0;
     std::uint64_t input_number = 0;  ///< Counts the inputs of all sessions.
   };

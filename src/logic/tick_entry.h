@@ -62,31 +62,23 @@ inline constexpr Encoding message_encoding<TickEntry> = Encoding::tagged;
 
 inline constexpr std::size_t command_batch_size = 32;
 
-/// The inputs among a batch of commands.
-struct InputPreview {
-  absl::InlinedVector<SessionId, command_batch_size> session_ids;
-  absl::InlinedVector<ByteView, command_batch_size> payloads;
-};
-
-/// Like visit_records<Command>(), but calls prefetch(const InputPreview&) before it visits each batch. A city's state
-/// exceeds the processor's caches, and this overlaps the misses.
+/// Like visit_records<Command>(), but calls prefetch(std::span<const SessionId>) for the inputs of each batch before it
+/// visits that. A city's state exceeds the processor's caches, and this overlaps the misses.
 [[nodiscard]] bool visit_commands(ByteView records, const auto& prefetch, const auto& visit,
                                   bool should_skip_unknown_types = false) {
   absl::InlinedVector<std::pair<Command, ByteView>, command_batch_size> batch;
-  InputPreview inputs;
+  absl::InlinedVector<SessionId, command_batch_size> session_ids;
   const auto visit_batch = [&] {
-    prefetch(inputs);
+    prefetch(std::span<const SessionId>(session_ids));
     for (const auto& [command, encoding] : batch) {
       visit(command, encoding);
     }
     batch.clear();
-    inputs.session_ids.clear();
-    inputs.payloads.clear();
+    session_ids.clear();
   };
   const auto add_to_batch = [&](Command& command, ByteView encoding) {
     if (const auto* input = std::get_if<InputCommand>(&command)) {
-      inputs.session_ids.push_back(input->session_id);
-      inputs.payloads.push_back(encoding.last(input->payload.size()));
+      session_ids.push_back(input->session_id);
     }
     batch.emplace_back(std::move(command), encoding);
     if (batch.size() == command_batch_size) {

@@ -19,24 +19,6 @@ class Cell {
     return is_found ? &entities_[index] : nullptr;
   }
 
-  void put_entity(const Grid& grid, const Entity& entity) {
-    const auto [index, is_found] = search_id(ids_, entity.id);
-    if (is_found) {
-      positions_[index] = grid.pack_position(entity.position);
-      entities_[index] = entity;
-    } else {
-      insert_entity(index, grid, entity);
-    }
-  }
-
-  void remove_entity(EntityId id) {
-    if (const auto [index, is_found] = search_id(ids_, id); is_found) {
-      ids_.erase(ids_.begin() + index);
-      positions_.erase(positions_.begin() + index);
-      entities_.erase(entities_.begin() + index);
-    }
-  }
-
   void reserve_entities(std::size_t count) {
     ids_.reserve(count);
     positions_.reserve(count + position_padding_count);

@@ -69,7 +69,7 @@ ParallelApplier::Result ParallelApplier::apply_inputs(const GameLogic& logic, Ru
 }
 
 std::size_t ParallelApplier::commit_task(const GameLogic& logic, RulesWorld& world, const Task& task) {
-  task.world.prefetch_writes();
+  task.world.prefetch_commits();
   std::size_t repeated_count = 0;
   for (std::size_t start = 0, end = 0, transaction_index = 0; start < task.inputs.size(); start = end) {
     end = find_transaction_end(task.inputs, start);

@@ -27,7 +27,7 @@ SpeculativeWorld::LocalEntity& SpeculativeWorld::load_entity(EntityId id) const 
   if (is_new) {
     reads_.push_back(id);
     if (const Entity* entity = store_->find_entity(id)) {
-      entry->second.value = *entity;
+      entry->second = {.value = *entity, .record_index = store_->get_record_index(id)};
     }
   }
   return entry->second;
@@ -78,10 +78,17 @@ void SpeculativeWorld::write_entity(EntityId id, const std::optional<Entity>& va
 }
 
 void SpeculativeWorld::put_entity(const Entity& entity) {
-  if (!is_avatar(entity.id) || find_entity(entity.id) != nullptr) {
-    writes_.push_back({.kind = WriteKind::put_entity, .entity = entity});
-    write_entity(entity.id, entity);
+  if (const LocalEntity& local = load_entity(entity.id); local.value) {
+    writes_.push_back({.kind = WriteKind::update_entity,
+                       .record_index = local.record_index,
+                       .entity = entity,
+                       .update = store_->prepare_update(*local.value, entity)});
+  } else if (!is_avatar(entity.id)) {
+    writes_.push_back({.kind = WriteKind::create_entity, .entity = entity});
+  } else {
+    return;
   }
+  write_entity(entity.id, entity);
 }
 
 void SpeculativeWorld::remove_entity(EntityId id) {
@@ -95,8 +102,13 @@ void SpeculativeWorld::set_timer(EntityId id, api::Tick tick) {
   writes_.push_back({.kind = WriteKind::set_timer, .timer_tick = tick, .entity = {.id = id}});
 }
 
-void SpeculativeWorld::prefetch_writes() const {
-  store_->prefetch_entities(std::views::transform(writes_, [](const Write& write) { return write.entity.id; }));
+void SpeculativeWorld::prefetch_commits() const {
+  for (const Write& write : writes_) {
+    write.kind == WriteKind::update_entity ? store_->prefetch_record(write.record_index)
+                                           : store_->prefetch_slots(write.entity.id);
+  }
+  prefetch_span(std::span(reads_));
+  prefetch_span(std::span(transaction_ends_));
 }
 
 bool SpeculativeWorld::try_commit(std::size_t transaction_index, RulesWorld& world, WrittenIds& written_ids) const {
@@ -122,11 +134,20 @@ bool SpeculativeWorld::try_commit(std::size_t transaction_index, RulesWorld& wor
     world.apply_effects(effects);
   }
   for (const Write& write : get_slice(writes_, &TransactionEnd::write_count)) {
-    if (write.kind == WriteKind::set_timer) {
-      world.set_timer(write.entity.id, write.timer_tick);
-      continue;
+    switch (write.kind) {
+      case WriteKind::update_entity:
+        world.get_mutable_entities().commit_update(write.entity, write.update, write.record_index);
+        break;
+      case WriteKind::create_entity:
+        world.put_entity(write.entity);
+        break;
+      case WriteKind::remove_entity:
+        world.remove_entity(write.entity.id);
+        break;
+      case WriteKind::set_timer:
+        world.set_timer(write.entity.id, write.timer_tick);
+        continue;
     }
-    write.kind == WriteKind::put_entity ? world.put_entity(write.entity) : world.remove_entity(write.entity.id);
     written_ids.insert(write.entity.id);
   }
   return true;

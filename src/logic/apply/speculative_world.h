@@ -29,8 +29,8 @@ class SpeculativeWorld final : public EffectWorld {
     finish_transaction();
   }
 
-  /// Starts loading what the transactions write.
-  void prefetch_writes() const;
+  /// Starts loading what try_commit() will use.
+  void prefetch_commits() const;
   /// Applies the writes of a transaction to world and adds them to written_ids, unless it is invalid.
   [[nodiscard]] bool try_commit(std::size_t transaction_index, RulesWorld& world, WrittenIds& written_ids) const;
 
@@ -47,12 +47,14 @@ class SpeculativeWorld final : public EffectWorld {
   void set_timer(EntityId id, api::Tick tick) override;
 
  private:
-  enum class WriteKind : std::uint8_t { put_entity, remove_entity, set_timer };
+  enum class WriteKind : std::uint8_t { update_entity, create_entity, remove_entity, set_timer };
 
   struct Write {
     WriteKind kind{};
+    std::uint32_t record_index = 0;  ///< A hint for update_entity.
     Tick timer_tick = 0;
-    Entity entity;  ///< Only put_entity has more than the id.
+    Entity entity;  ///< Only the id, unless the write creates or updates it.
+    EntityUpdate update;
   };
 
   /// A query of the store, and its result there.
@@ -72,6 +74,7 @@ class SpeculativeWorld final : public EffectWorld {
 
   struct LocalEntity {
     std::optional<Entity> value;
+    std::uint32_t record_index = 0;  ///< In the store, if it has the entity.
     bool is_written = false;
   };
 

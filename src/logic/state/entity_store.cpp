@@ -67,32 +67,49 @@ void EntityStore::remove_entity(EntityId id) {
 }
 
 void EntityStore::store_entity(Entity entity) {
-  const CellKey key = grid_.get_cell_key(entity.position);
-  EntityChange change{key, entity.id};
-  hash_ += hash_entity(entity);
   Entity* stored = entities_.find(entity.id);
-  record_undo(entity_undo_log_, entity.id, stored);
   if (stored != nullptr) {
-    hash_ -= hash_entity(*stored);
-    const CellKey previous_key = stored->position == entity.position ? key : grid_.get_cell_key(stored->position);
-    change.changed_bytes = find_changed_bytes(*stored, entity);
-    if (stored->position != entity.position || stored->kind != entity.kind) {
-      moves_.push_back({describe_entity(*stored), describe_entity(entity), previous_key, key, true, true});
-    }
-    *stored = entity;
-    if (previous_key != key) {
-      remove_from_cell(previous_key, entity.id);
-      cell_index_.add_entity(key, entity.id);
-      if (is_avatar(entity.id)) {
-        relocated_avatars_.emplace_back(entity.id);
-      }
-    }
-  } else {
-    entities_.insert(entity);
-    moves_.push_back({.next = describe_entity(entity), .next_key = key, .has_next = true});
-    cell_index_.add_entity(key, entity.id);
+    update_record(*stored, entity, prepare_update(*stored, entity));
+    return;
   }
-  changes_.push_back(change);
+  const CellKey key = grid_.get_cell_key(entity.position);
+  record_undo<Entity>(entity_undo_log_, entity.id, nullptr);
+  hash_ += hash_entity(entity);
+  entities_.insert(entity);
+  cell_index_.add_entity(key, entity.id);
+  moves_.push_back({.next = describe_entity(entity), .next_key = key, .has_next = true});
+  changes_.push_back({key, entity.id});
+}
+
+EntityUpdate EntityStore::prepare_update(const Entity& previous, const Entity& next) const {
+  const CellKey key = grid_.get_cell_key(next.position);
+  return {.hash_difference = hash_entity(next) - hash_entity(previous),
+          .changed_bytes = find_changed_bytes(previous, next),
+          .previous_key = previous.position == next.position ? key : grid_.get_cell_key(previous.position),
+          .next_key = key};
+}
+
+void EntityStore::commit_update(const Entity& next, const EntityUpdate& update, std::uint32_t index_hint) {
+  const bool is_hint_valid = index_hint < get_entity_count() && entities_.get_records()[index_hint].id == next.id;
+  update_record(entities_.get_mutable_record(is_hint_valid ? index_hint : entities_.get_index(next.id)), next, update);
+}
+
+void EntityStore::update_record(Entity& stored, const Entity& next, const EntityUpdate& update) {
+  record_undo(entity_undo_log_, next.id, &stored);
+  hash_ += update.hash_difference;
+  if (stored.position != next.position || stored.kind != next.kind) {
+    moves_.push_back(
+        {describe_entity(stored), describe_entity(next), update.previous_key, update.next_key, true, true});
+  }
+  stored = next;
+  if (update.previous_key != update.next_key) {
+    remove_from_cell(update.previous_key, next.id);
+    cell_index_.add_entity(update.next_key, next.id);
+    if (is_avatar(next.id)) {
+      relocated_avatars_.emplace_back(next.id);
+    }
+  }
+  changes_.push_back({update.next_key, next.id, update.changed_bytes});
 }
 
 void EntityStore::erase_entity(EntityId id) {

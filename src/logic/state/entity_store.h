@@ -21,6 +21,14 @@ struct EntityChange {
   std::uint64_t changed_bytes = ~std::uint64_t{0};
 };
 
+/// What follows from replacing one value of an entity by another.
+struct EntityUpdate {
+  std::uint64_t hash_difference = 0;
+  std::uint64_t changed_bytes = 0;
+  CellKey previous_key = 0;
+  CellKey next_key = 0;
+};
+
 /// The game's entities and timers on a logic node, with a record of the current tick's changes. The functions that
 /// World also has behave as documented there.
 class EntityStore {
@@ -55,6 +63,23 @@ class EntityStore {
   /// Unlike put_entity() and remove_entity(), these two also apply to avatars.
   void store_entity(Entity entity);
   void erase_entity(EntityId id);
+
+  /// These two divide store_entity() for an existing entity, so that another thread can do most of its work. The entity
+  /// must equal previous at the commit. index_hint is an earlier result of get_record_index().
+  [[nodiscard]] EntityUpdate prepare_update(const Entity& previous, const Entity& next) const;
+  void commit_update(const Entity& next, const EntityUpdate& update, std::uint32_t index_hint);
+  /// Requires that the entity exists. Erasing another entity can change the result.
+  [[nodiscard]] std::uint32_t get_record_index(EntityId id) const { return entities_.get_index(id); }
+  void prefetch_record(std::uint32_t index_hint) const {
+    if (index_hint < get_entity_count()) {
+      __builtin_prefetch(&entities_.get_records()[index_hint], 1);
+    }
+  }
+  /// Starts loading the slots that an insertion or erasure of the entity and its timer will use.
+  void prefetch_slots(EntityId id) const {
+    entities_.prefetch_slot(id);
+    timers_.prefetch_slot(id);
+  }
 
   /// Records the changes until commit_transaction() keeps them or roll_back_transaction() undoes them.
   void begin_transaction() { is_in_transaction_ = true; }
@@ -112,6 +137,7 @@ class EntityStore {
       log.emplace_back(id, previous != nullptr ? std::optional(*previous) : std::nullopt);
     }
   }
+  void update_record(Entity& stored, const Entity& next, const EntityUpdate& update);
   void erase_record(EntityId id);
   void remove_from_cell(CellKey key, EntityId id);
   void store_timer(Timer timer);

@@ -24,6 +24,7 @@ class SnapshotTable : private IdTable<Record> {
   using Table::get_records;
   using Table::insert;
   using Table::prefetch_records;
+  using Table::prefetch_slot;
 
   [[nodiscard]] const Record* find(std::uint64_t id) const { return Table::find(id); }
   [[nodiscard]] Record* find(std::uint64_t id) {
