@@ -8,6 +8,7 @@ namespace twinrender {
 namespace {
 
 constexpr double drain_sessions_per_s = 100;
+constexpr Duration drain_timeout = 60s;
 /// After SIGTERM a process exits at the latest after this.
 constexpr Duration edge_stop_timeout = 60s;
 constexpr Duration logic_stop_timeout = 1s;
@@ -41,7 +42,7 @@ double compute_cpu_quota(SimulatedEdge& edge, const Fault& fault) {
 
 void drain_edge(SimulatedCluster& cluster, SimulatedEdge& edge) {
   cluster.get_context().trace.log("{} drains", edge.get_name());
-  edge.execute([&edge] { edge.get_node().start_drain(drain_sessions_per_s); });
+  edge.execute([&edge] { edge.get_node().start_drain(drain_sessions_per_s, edge.read_clock() + drain_timeout); });
 }
 
 /// These act like SIGTERM.

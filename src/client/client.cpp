@@ -229,6 +229,10 @@ void Client::handle_timeout(TimePoint now) {
   }
   client.context.selector.handle_timeout(now);
   client.attempts.advance_state(now);
+  if (client.attempts.should_compare_hidden_frames(now)) {
+    client.presenter.compare_hidden_frames(now, !client.is_video_work_deferred);
+    client.finish_video_work(now);
+  }
   if (!client.attempts.is_closed()) {
     client.outages.handle_timeout(now, client.attempts.get_streams());
   }

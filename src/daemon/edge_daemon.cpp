@@ -199,7 +199,7 @@ class EdgeDaemon {
   }
 
   void start_drain(double sessions_per_s) {
-    node_.start_drain(sessions_per_s);
+    node_.start_drain(sessions_per_s, stop_deadline_.value_or(Clock::now() + from_seconds(config_.drain_timeout_s)));
     log_.log_event("drain_started", {{"sessions_per_s", sessions_per_s}, {"will_exit", stop_deadline_.has_value()}});
   }
 

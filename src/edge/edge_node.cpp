@@ -115,6 +115,7 @@ bool EdgeNode::apply_feed_output(TimePoint now, FeedOutput output) {
   if (output.site_lease) {
     registrar_.handle_lease(*output.site_lease, output.site_lease_tick);
     view_.is_site_owner = !registrar_.is_displaced();
+    view_.commit_tick_count = registrar_.get_commit_tick_count();
   }
   const bool have_stalls_changed = output.stall_digest && stalls_.handle_digest(now, *output.stall_digest);
   pending_sites_ = output.sites ? output.sites : pending_sites_;

@@ -47,9 +47,16 @@ class EdgeNode {
   /// Returns the share of worker 0's time that handshakes may take.
   [[nodiscard]] double get_handshake_load() const { return site_admission_.get_handshake_load(); }
 
-  /// Refuses arrivals and asks sessions_per_s clients to leave by ordinary handovers.
-  void start_drain(double sessions_per_s) { site_admission_.start_drain(sessions_per_s); }
-  void cancel_drain() { site_admission_.cancel_drain(); }
+  /// Refuses arrivals and asks sessions_per_s clients to leave by ordinary handovers. They shorten their backoff as
+  /// deadline approaches, which is at most 49 days ahead.
+  void start_drain(double sessions_per_s, TimePoint deadline = distant_past) {
+    site_admission_.start_drain(sessions_per_s);
+    view_.drain_deadline = deadline;
+  }
+  void cancel_drain() {
+    site_admission_.cancel_drain();
+    view_.drain_deadline = distant_past;
+  }
   /// While paused, the edge refuses optional handovers and admits joins and recoveries.
   void set_migrations_paused(bool is_paused) { site_admission_.set_migrations_paused(is_paused); }
   /// Ends every instance that was admitted with a key that keys lacks.

@@ -47,7 +47,9 @@ struct EdgeView {
   bool is_headroom_claimed = false;  ///< See OverflowClaim.
   /// The reason why sessions are asked to leave. It is false during a drain.
   bool is_slow = false;
-  std::uint16_t lateness_ms = 0;  ///< See SiteStatus.
+  std::uint16_t lateness_ms = 0;       ///< See SiteStatus.
+  std::uint8_t commit_tick_count = 0;  ///< See SiteStatus.
+  TimePoint drain_deadline = distant_past;
   /// The link is saturated, so resends would displace frames.
   bool is_egress_limited = false;
   /// It has recently done so, and the parity that clients ask for after those losses would overload it again.

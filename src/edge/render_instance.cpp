@@ -270,6 +270,9 @@ StreamStatus RenderInstance::get_status(TimePoint now) const {
                       .render_latency_ms = to_saturated_ms((record_->render_latency_ms + work_time_ms_) * 1ms),
                       .has_second_rendering =
                           context_.game.get_profile().has_second_rendering && context_.has_room_for_second_renderings};
+  if (now < view.drain_deadline) {
+    status.drain_remaining_ms = static_cast<std::uint32_t>((view.drain_deadline - now) / 1ms);
+  }
   const SessionView* session = find_attached_session();
   if (session != nullptr && session->input_sequence > confirmed_sequence_) {
     const std::span<const Tick> retained(session->unconfirmed_ticks);

@@ -73,7 +73,8 @@ SiteStatus SiteAdmission::get_site_status(TimePoint now, bool is_overflow_join) 
                     .handover_unavailability = get_unavailability(now, AttemptKind::handover),
                     .stalls = site_.view.stalls,
                     .stream_format = {site_.profile.frame_format, compute_codec_id(codec_name)},
-                    .lateness_ms = get_lateness_ms()};
+                    .lateness_ms = get_lateness_ms(),
+                    .commit_tick_count = site_.view.commit_tick_count};
   if (const RendererPool* pool = site_.renderer_pool) {
     status.join_load_delay_ms = pool->get_load_delay_ms(AttemptKind::join);
     status.recovery_load_delay_ms = pool->get_load_delay_ms(AttemptKind::recovery);
@@ -274,7 +275,10 @@ void SiteAdmission::regulate_load(TimePoint now, LoadSample sample) {
   }
   excuse_feed_outage(now, sample);
   update_capacity(now, sample);
-  rating_.record_sample(now, sample, controller_.get_supply().get_measurement_time() > now - sample.interval);
+  stall_monitor_.record_poll(now, now - feed_lag_time_ < feed_settling_time ? Duration{} : sample.stall_time);
+  rating_.record_sample(
+      now, sample,
+      stall_monitor_.is_stalling(now) || controller_.get_supply().get_measurement_time() > now - sample.interval);
   evacuate_sessions(now);
   limit_frame_rates();
   rate_limit_time_ = controller_.get_edge_margin().get_frame_rate_limit().instance_count > 0 ? now : rate_limit_time_;
@@ -353,7 +357,7 @@ std::size_t SiteAdmission::count_link_departures() const {
 
 void SiteAdmission::evacuate_sessions(TimePoint now) {
   InstanceTable& table = site_.table;
-  if (const std::optional<double> ratio = controller_.get_evacuation_ratio(now);
+  if (const std::optional<double> ratio = stall_monitor_.is_stalling(now) ? 1 : controller_.get_evacuation_ratio(now);
       ratio && site_.settings.is_admission_enabled) {
     slow_instance_count_ = std::max(slow_instance_count_, table.get_size());
     const double count = *ratio * static_cast<double>(slow_instance_count_);

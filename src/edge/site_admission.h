@@ -8,6 +8,7 @@
 #include "edge/handshake_server.h"
 #include "edge/instance_table.h"
 #include "edge/renderers/renderer_pool.h"
+#include "edge/stalls/stall_monitor.h"
 #include "edge/worker_pool.h"
 
 namespace twinrender {
@@ -86,6 +87,7 @@ class SiteAdmission final : public AdmissionHandler {
   CpuController controller_;
   AdmissionPolicy policy_;
   ServerRating rating_;
+  StallMonitor stall_monitor_;
   bool is_trial_running_ = false;  ///< As of the capacity of policy_. See CpuSupply.
   CongestionDetector congestion_;
   TimePoint feed_lag_time_ = distant_past;

@@ -29,6 +29,9 @@ void SiteRegistrar::handle_lease(const SiteLease& lease, Tick entry_tick) {
   if (lease.owner.boot_id == boot_id_) {
     registration_.ownership = lease.is_removed ? SiteOwnership::removed : SiteOwnership::owned;
     has_owned_ = true;
+    const TickCount tick_count = entry_tick - std::min(entry_tick, lease.owner.request_tick);
+    commit_tick_counts_ = {commit_tick_counts_.back(), static_cast<std::uint8_t>(std::min<TickCount>(
+                                                           tick_count, std::numeric_limits<std::uint8_t>::max()))};
     other_owner_.reset();
   } else if (!other_owner_ || other_owner_->first != lease.owner.boot_id) {
     registration_.ownership = SiteOwnership::pending;

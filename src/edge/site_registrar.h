@@ -1,5 +1,8 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
+
 #include "protocol/commands.h"
 
 namespace twinrender {
@@ -33,6 +36,8 @@ class SiteRegistrar {
 
   [[nodiscard]] const SiteRegistration& get_registration() const { return registration_; }
   [[nodiscard]] const ContentVersions& get_content_versions() const { return content_versions_; }
+  /// See SiteStatus::commit_tick_count. It is the lesser of the last two renewals', since one may span a failover.
+  [[nodiscard]] std::uint8_t get_commit_tick_count() const { return std::ranges::min(commit_tick_counts_); }
   /// Returns true if the directory leads clients to this edge. An edge that restarts at its address need not wait for
   /// its predecessor's lease.
   [[nodiscard]] bool is_listed() const {
@@ -51,6 +56,7 @@ class SiteRegistrar {
   /// The other edge that holds the lease, and the tick at which this one learned of it.
   std::optional<std::pair<BootId, Tick>> other_owner_;
   TimePoint submit_time_ = distant_past;
+  std::array<std::uint8_t, 2> commit_tick_counts_{};
 };
 
 }  // namespace twinrender

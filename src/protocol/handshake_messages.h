@@ -16,7 +16,7 @@ inline constexpr ProtocolVersions client_protocol_versions{.min = 8, .max = 8};
 /// Requests are padded to this size and replies never exceed them, so an unvalidated address gets no more than it sent.
 inline constexpr std::size_t handshake_plaintext_size = 192;
 /// An attach request is padded to this size, which has room for Admission::site_id.
-inline constexpr std::size_t attach_plaintext_size = handshake_plaintext_size + site_id_size_max + 1;
+inline constexpr std::size_t attach_plaintext_size = handshake_plaintext_size + site_id_size_max + 5;
 
 struct AddressCookie {
   Duration issue_time{};
@@ -149,12 +149,14 @@ struct SiteStatus {
   std::uint32_t join_load_delay_ms = 0;
   std::uint32_t recovery_load_delay_ms = 0;
   std::uint8_t render_latency_ms = 0;  ///< The median of its streams. See StreamStatus.
+  /// How long a command of the edge, such as an attach, takes to commit and return in its feed.
+  std::uint8_t commit_tick_count = 0;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.cookie, self.clock, self.state_tick, self.feed_delay, self.unavailability, self.join_spare_count,
           self.recovery_spare_count, self.handover_unavailability, self.stalls, self.stream_format,
           Compact(self.lateness_ms), self.history_id, Compact(self.join_load_delay_ms),
-          Compact(self.recovery_load_delay_ms), self.render_latency_ms);
+          Compact(self.recovery_load_delay_ms), self.render_latency_ms, self.commit_tick_count);
   }
   static constexpr std::size_t fixed_field_count = 12;
 };

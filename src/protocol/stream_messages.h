@@ -275,6 +275,8 @@ struct StreamStatus {
   std::uint8_t render_latency_ms = 0;
   /// The game supports a SecondRequest, and the worker has spare capacity for it.
   bool has_second_rendering = false;
+  /// The time until the deadline of the edge's drain, at which it may exit. 0 without one, or after it.
+  std::uint32_t drain_remaining_ms = 0;
 
   [[nodiscard]] bool is_preparing() const { return phase == StreamPhase::loading || phase == StreamPhase::warming_up; }
 
@@ -284,7 +286,8 @@ struct StreamStatus {
           self.should_leave, Compact(self.first_acknowledged_sequence), self.acknowledged_ticks,
           Compact(self.bitrate_max_kbit_per_s), self.is_edge_late, self.should_evacuate, self.frame_rate_max,
           self.has_send_backlog, self.are_paths_long, Compact(self.lateness_ms), self.phase,
-          Compact(self.ready_delay_ms), self.render_latency_ms, self.has_second_rendering);
+          Compact(self.ready_delay_ms), self.render_latency_ms, self.has_second_rendering,
+          Compact(self.drain_remaining_ms));
   }
   static constexpr std::size_t fixed_field_count = 20;
 };

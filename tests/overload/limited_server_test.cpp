@@ -712,7 +712,7 @@ TEST_F(LimitedServer, known_issue_one_slow_call_of_a_renderer_does_not_freeze_th
   EXPECT_KNOWN_FAILURE(EXPECT_EQ(cluster->get_player_counters().missed_refresh_count, 0U));
 }
 
-TEST_F(LimitedServer, known_issue_a_drain_continues_after_three_failed_handovers) {
+TEST_F(LimitedServer, a_drain_continues_after_three_failed_handovers) {
   scenario = create_street(4, 30);
   add_player(scenario, 0, 0);
   SimulatedEdge& server = run_until_onset();
@@ -722,11 +722,11 @@ TEST_F(LimitedServer, known_issue_a_drain_continues_after_three_failed_handovers
     }
   };
   set_throwing_call(GameCall::render);
-  server.get_node().start_drain(100);
+  server.get_node().start_drain(100, server.read_clock() + 24s);
   ASSERT_TRUE(cluster->run_until([&] { return count_attempts(*cluster, "renderer_failed") == 3; }, 10s));
   set_throwing_call(std::nullopt);
   cluster->advance_time(15s);
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(count_served_players(*cluster, "s1"), 0U));
+  EXPECT_EQ(count_served_players(*cluster, "s1"), 0U);
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 // An application keeps its client running, but does not call get_frame.
 #include "radio_fixture.h"
-#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -43,14 +42,32 @@ class PausedDisplay : public testing::Test {
   SimulatedDevice& player = cluster.get_player("p1");
 };
 
-TEST_F(PausedDisplay, known_issue_leaves_a_draining_edge) {
+TEST_F(PausedDisplay, leaves_a_draining_edge_through_the_gate) {
   cluster.get_player("p2").leave();
   cluster.get_site("s1").get_node().start_drain(100);
-  cluster.advance_time(12s);
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(count_site_instances("s1"), 0U));
+  cluster.advance_time(3s);
+  EXPECT_EQ(count_site_instances("s1"), 0U);
   expect_frames_after_pause();
-  EXPECT_TRUE(cluster.run_until_served_by("p1", "s2", 3s));
-  EXPECT_EQ(std::ranges::count(cluster.get_attempts("p1"), AttemptKind::recovery, &HandoverRecord::kind), 0);
+  ASSERT_EQ(cluster.get_attempts("p1").size(), 1U);
+  EXPECT_EQ(cluster.get_attempts("p1").front().reason, "source_draining");
+  EXPECT_GE(cluster.get_attempts("p1").front().matched_frames, 6);
+}
+
+TEST(PausedDisplayOnADrainingEdge, does_not_switch_to_an_edge_with_wrong_colors) {
+  Scenario scenario = create_street(2, 20);
+  scenario.sites[1].defect = "chroma";
+  add_player(scenario, 0, 0).taps.clear();
+  SimulatedCluster cluster(scenario, get_creatures_game());
+  cluster.advance_time(2s);
+  SimulatedDevice& player = cluster.get_player("p1");
+  player.set_refresh_interval(15s);
+  player.get_client().set_refresh_interval(tick_period);
+  cluster.advance_time(1s);
+  cluster.get_site("s1").get_node().start_drain(100);
+  cluster.advance_time(5s);
+  EXPECT_EQ(player.get_status().serving_site_id, "s1");
+  ASSERT_FALSE(cluster.get_attempts("p1").empty());
+  EXPECT_EQ(cluster.get_attempts("p1").front().reason, "similarity_below_threshold");
 }
 
 TEST_F(PausedDisplay, completes_a_recovery) {

@@ -47,6 +47,16 @@ class SiteLeaseTest : public testing::Test, public LogicScript {
   Edge original{original_site, 1};
 };
 
+TEST_F(SiteLeaseTest, commit_time_follows_two_slow_renewals_but_not_one) {
+  const auto renew_after = [&](TickCount tick_count) {
+    original.registrar.handle_lease({.owner = {original_site, original.boot_id, 1000}}, 1000 + tick_count);
+    return original.registrar.get_commit_tick_count();
+  };
+  EXPECT_EQ(renew_after(60), 1);
+  EXPECT_EQ(renew_after(70), 60);
+  EXPECT_EQ(renew_after(2), 2);
+}
+
 TEST_F(SiteLeaseTest, duplicate_of_a_live_site_is_refused) {
   for (const SiteDescriptor& site : {moved_site, original_site}) {
     Edge duplicate(site, 2);

@@ -5,8 +5,6 @@
 #include <functional>
 #include <map>
 
-#include "support/known_issue.h"
-
 namespace twinrender {
 namespace {
 
@@ -177,13 +175,13 @@ TEST_F(SiteSelectorTest, a_forced_departure_reaches_the_64th_site_although_earli
   EXPECT_THAT(leave_for_site("64", 15s, 0s), testing::Contains("64"));
 }
 
-TEST_F(SiteSelectorTest, known_issue_a_forced_departure_reaches_the_64th_site_over_a_long_path) {
+TEST_F(SiteSelectorTest, a_forced_departure_reaches_the_64th_site_over_a_long_path) {
   join_numbered_sites();
   const std::vector<std::string> proposals = leave_for_site("64", 60s, 200ms);
-  EXPECT_KNOWN_FAILURE(EXPECT_THAT(proposals, testing::Contains("64")));
+  EXPECT_THAT(proposals, testing::Contains("64"));
 }
 
-TEST_F(SiteSelectorTest, known_issue_a_forced_departure_asks_the_fifth_neighbor_again_before_three_failures) {
+TEST_F(SiteSelectorTest, a_forced_departure_asks_the_fifth_neighbor_again_before_three_failures) {
   join_numbered_sites();
   for (const char* site_id : {"2", "3", "4", "5"}) {
     selector.record_refusal(now, site_id, 60s);
@@ -193,7 +191,7 @@ TEST_F(SiteSelectorTest, known_issue_a_forced_departure_asks_the_fifth_neighbor_
   departure = Departure::forced;
   const std::vector<std::string> proposals =
       stay_at({400, 0}, 15s, [&](const std::string& site_id) { selector.record_failure(now, site_id); });
-  EXPECT_KNOWN_FAILURE(EXPECT_THAT(proposals, testing::Contains("6")));
+  EXPECT_THAT(proposals, testing::Contains("6"));
 }
 
 TEST_F(SiteSelectorTest, a_forced_departure_asks_the_nearest_site_again_once_its_refusal_has_expired) {

@@ -5,7 +5,6 @@
 #include "client/decoding/synchronous_decoder.h"
 #include "protocol/seeded_random.h"
 #include "simulator/tiny_game.h"
-#include "support/known_issue.h"
 #include "video/stream_codecs.h"
 
 namespace twinrender {
@@ -22,6 +21,7 @@ struct FakeServer {
   bool is_silent = false;
   int request_count = 0;
   Duration commit_delay{};
+  TimePoint drain_deadline;
   TimePoint admission_time;
   StreamEpoch stream_epoch = 0;
   std::unique_ptr<StreamCipher> cipher;
@@ -73,6 +73,7 @@ class AttemptStateMachineTest : public testing::Test, public DatagramSender {
   void send_stream_status(FakeServer& server) {
     StreamStatus status = server.stream_status;
     status.echoed_time = now.time_since_epoch() - step_duration;
+    status.drain_remaining_ms = static_cast<std::uint32_t>(std::max(server.drain_deadline - now, Duration{}) / 1ms);
     status.clock = {1, now.time_since_epoch()};
     status.state_tick = get_sealing_tick(status.clock);
     Bytes datagram;
@@ -220,14 +221,13 @@ TEST_F(AttemptStateMachineTest, recovers_if_every_attach_commits_late) {
   EXPECT_NE(attempts.get_source()->get_site().id, "a");
 }
 
-TEST_F(AttemptStateMachineTest, known_issue_recovers_within_2_s_if_every_attach_takes_1_s) {
+TEST_F(AttemptStateMachineTest, recovers_within_2_s_if_every_attach_takes_1_s) {
   for (const SiteDescriptor& site : sites) {
     servers[site.id].commit_delay = 1s;
+    servers[site.id].status.commit_tick_count = ticks_per_second;
   }
   servers["a"].is_silent = true;
   run_for(2s);
-  EXPECT_KNOWN_FAILURE(EXPECT_NE(attempts.get_source()->get_site().id, "a"));
-  run_for(5s);
   EXPECT_NE(attempts.get_source()->get_site().id, "a");
 }
 
@@ -302,16 +302,29 @@ TEST_F(AttemptStateMachineTest, enters_a_slow_site_only_if_the_source_is_distant
   EXPECT_LT(run_until_served_by("b"), 2s);
 }
 
-TEST_F(AttemptStateMachineTest, known_issue_old_penalties_keep_no_player_on_a_draining_edge) {
+TEST_F(AttemptStateMachineTest, old_penalties_end_halfway_to_the_deadline_of_a_drain) {
   for (const char* server_id : {"a2", "b", "c"}) {
     context.selector.record_failure(now, server_id, penalty_max);
   }
   servers["a"].stream_status.should_leave = true;
+  servers["a"].drain_deadline = now + 24s;
   run_for(12s);
   EXPECT_THAT(take_results(), IsEmpty());
-  servers["a"].status.unavailability = AttemptReason::draining;
-  run_for(12s);
-  EXPECT_KNOWN_FAILURE(EXPECT_NE(attempts.get_source()->get_site().id, "a"));
+  run_for(1s);
+  EXPECT_NE(attempts.get_source()->get_site().id, "a");
+}
+
+TEST_F(AttemptStateMachineTest, a_player_whose_handovers_keep_failing_tries_again_shortly_before_the_deadline) {
+  servers["a"].stream_status.should_leave = true;
+  servers["a"].drain_deadline = now + 60s;
+  do_frames_match = false;
+  run_for(30s);
+  EXPECT_EQ(take_results().size(), 3U);
+  run_for(28s);
+  EXPECT_LE(take_results().size(), 9U);
+  do_frames_match = true;
+  run_for(2s);
+  EXPECT_NE(attempts.get_source()->get_site().id, "a");
 }
 
 TEST_F(AttemptStateMachineTest, a_drain_starts_at_most_three_failing_handovers_in_30_s) {

@@ -93,15 +93,58 @@ Evaluation saturate_host(Duration burst_time) {
   return cluster.evaluate_run();
 }
 
-TEST(StallingServers, a_host_that_is_saturated_for_4_s_keeps_its_players) {
-  EXPECT_EQ(saturate_host(4s).get_figure("handover_count"), 0);
+TEST(StallingServers, a_saturated_host_is_evacuated_within_3_s) {
+  for (const Duration burst_time : {3s, 9s}) {
+    const Evaluation evaluation = saturate_host(burst_time);
+    record_figure(evaluation, "frozen_handover_count");
+    record_figure(evaluation, "missed_refresh_count");
+    EXPECT_EQ(*evaluation.get_figure("handover_count") + *evaluation.get_figure("ungated_switch_count"), 30);
+    // The first stalls of over 130 ms look like a crash.
+    EXPECT_LE(record_figure(evaluation, "ungated_switch_count"), 6);
+  }
 }
 
-TEST(StallingServers, a_host_that_stays_saturated_is_evacuated) {
-  const Evaluation evaluation = saturate_host(9s);
-  record_figure(evaluation, "frozen_handover_count");
-  record_figure(evaluation, "missed_refresh_count");
-  EXPECT_EQ(*evaluation.get_figure("handover_count") + *evaluation.get_figure("ungated_switch_count"), 30);
+/// From 3 s until end_s, s1-1 pauses for half of the time.
+void add_periodic_pauses(Scenario& scenario, double pause_s, double end_s) {
+  scenario.node_stalls = {{FaultTarget::edge_site, 0, 3, end_s, 2 * pause_s, pause_s}};
+}
+
+TEST(StallingServers, a_server_that_pauses_for_half_of_the_time_loses_its_players_and_takes_no_arrivals) {
+  for (const double pause_s : {0.1, 0.17, 0.3}) {
+    SCOPED_TRACE(pause_s);
+    Scenario scenario = create_server_street({2, 1}, 200, 10);
+    add_players(scenario, 40, 0, 0);
+    for (int index = 0; index < 20; ++index) {
+      add_player(scenario, 0, 0).waypoints.front().time_s = 5 + 0.2 * index;
+    }
+    add_periodic_pauses(scenario, pause_s, 10);
+    SimulatedCluster cluster = start_cluster(scenario);
+    cluster.advance_time(5s);
+    const std::uint64_t admitted_count = cluster.get_site("s1-1").get_statistics().admitted_count;
+    ASSERT_GT(admitted_count, 10);
+    cluster.advance_time(1s);
+    EXPECT_EQ(count_served_players(cluster, "s1-1"), 0);
+    const auto missed_count = cluster.get_player_counters().missed_refresh_count;
+    cluster.run_to_end();
+    EXPECT_EQ(cluster.get_site("s1-1").get_statistics().admitted_count, admitted_count);
+    EXPECT_EQ(cluster.get_player_counters().missed_refresh_count, missed_count);
+  }
+}
+
+TEST(StallingServers, pauses_of_100_ms_evacuate_through_the_gate_and_the_players_return_once) {
+  Scenario scenario = create_server_street({1, 1}, 200, 45);
+  add_players(scenario, 20, 0, 0);
+  add_periodic_pauses(scenario, 0.1, 10);
+  SimulatedCluster cluster = start_cluster(scenario);
+  cluster.advance_time(6s);
+  EXPECT_EQ(count_served_players(cluster, "s1-1"), 0);
+  cluster.advance_time(15s);
+  EXPECT_EQ(count_served_players(cluster, "s1-1"), 0);
+  cluster.advance_time(23s);
+  EXPECT_EQ(count_served_players(cluster, "s1-1"), 20);
+  cluster.run_to_end();
+  EXPECT_EQ(cluster.evaluate_run().get_figure("handover_count"), 40);
+  EXPECT_EQ(cluster.evaluate_run().get_figure("ungated_switch_count"), 0);
 }
 
 }  // namespace

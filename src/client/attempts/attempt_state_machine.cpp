@@ -23,8 +23,6 @@ constexpr Duration comparison_timeout_min = 2s;
 /// A renderer may take this long to load and warm up, besides twice its edge's first estimate. The edge replaces a load
 /// that hangs, and a player without frames leaves as soon as another edge is faster, so this only frees capacity.
 constexpr Duration preparation_margin = 10s;
-/// A slower feed cannot deliver a state from which a frame can be predicted.
-constexpr Duration feed_delay_max = get_tick_duration(prediction_tick_count_max);
 /// Bounds what a queue adds to the timeouts of an attempt. A longer one outlasts the address cookie.
 constexpr Duration queueing_delay_max = 3s;
 /// Parity and resends repair up to about this share of lost datagrams.
@@ -256,6 +254,7 @@ HandoverConditions AttemptStateMachine::get_handover_conditions(TimePoint now) c
   return {.should_leave = status.should_leave,
           .should_evacuate = status.should_evacuate,
           .lateness_ms = status.lateness_ms,
+          .drain_remaining_time = status.drain_remaining_ms * 1ms,
           .is_feed_slow = source_->has_slow_feed() && !detector_.is_lag_shared(now),
           .can_carry_twin = context_.rate.get_budget().can_carry_twin,
           .is_display_paused = is_display_paused(now),
@@ -513,9 +512,9 @@ void AttemptStateMachine::enter_twin_state(TimePoint now) {
 
 Duration AttemptStateMachine::get_replacement_timeout(TimePoint now) const {
   const Candidate& destination = attempt_->destination;
-  // The attach travels to the logic tier, and returns in the feed.
-  const Duration commit_time = 2 * std::clamp(destination.status->feed_delay, Duration{}, feed_delay_max);
-  // No status shows a slow path to the leader. Once other sites have had their turn, only a longer wait can succeed.
+  const Duration commit_time = get_tick_duration(destination.status->commit_tick_count);
+  // The snapshot of a session may take longer than other commands. Once other sites have had their turn, only a longer
+  // wait can succeed.
   const bool should_back_off = late_replacement_count_ == late_replacement_count_max ||
                                context_.selector.get_penalty_end_time(destination.site.id) > now;
   return attempt_timeout * (should_back_off ? 1 + late_replacement_count_ : 1) + destination.round_trip +
@@ -613,6 +612,7 @@ void AttemptStateMachine::fail_attempt(TimePoint now, AttemptReason reason, std:
   if (reason == AttemptReason::similarity_below_threshold) {
     summary.gate_failure = attempt_->comparison.gate.get_last_failure();
   }
+  const bool could_gate_open = !is_display_paused(now) || should_compare_hidden_frames(now);
   const std::unique_ptr<Attempt> attempt = std::move(attempt_);
   state_ = Idle{now + selection_interval};
   apply_pending_credentials();
@@ -620,7 +620,7 @@ void AttemptStateMachine::fail_attempt(TimePoint now, AttemptReason reason, std:
     attempt->twin->send_repeatedly(StreamRelease{});
   }
   reporter_.report_failure({attempt->start_time, summary});
-  if (!attempt->twin || !is_display_paused(now)) {
+  if (!attempt->twin || could_gate_open) {
     record_failed_attempt(now, context_.selector, *attempt, source_.get(), reason, refusal_delay);
   }
   if (search_ && source_ && (reason == AttemptReason::no_reply || reason == AttemptReason::twin_silent)) {

@@ -61,6 +61,11 @@ class AttemptStateMachine {
   [[nodiscard]] bool is_rolled_back() const {
     return is_closed() && std::get<attempt_state::Closed>(state_).reason == AttemptReason::session_rolled_back;
   }
+  /// True while a handover leaves an edge that has asked for that, although the display is paused.
+  [[nodiscard]] bool should_compare_hidden_frames(TimePoint now) const {
+    return std::holds_alternative<attempt_state::Matching>(state_) && is_display_paused(now) &&
+           source_->get_status().should_leave;
+  }
   /// True if an attempt runs whose first frame is displayed without the similarity gate.
   [[nodiscard]] bool is_replacing_source() const;
   /// True from shortly before the window in which a freeze counts against a handover or a recovery, until its end.

@@ -29,10 +29,24 @@ std::optional<HandoverPlan> HandoverPlanner::find_destination(TimePoint now, Dep
   return site ? std::optional(HandoverPlan{site->position, departure}) : std::nullopt;
 }
 
+void HandoverPlanner::follow_drain_deadline(TimePoint now, const HandoverConditions& conditions) {
+  const Duration remaining_time = conditions.should_leave ? conditions.drain_remaining_time : Duration{};
+  if (remaining_time >= backoff_end_remaining_time_) {
+    backoff_end_remaining_time_ = std::max(backoff_end_remaining_time_, remaining_time / 2);
+    return;
+  }
+  backoff_end_remaining_time_ = remaining_time / 2;
+  if (remaining_time > Duration{}) {
+    selector_.end_backoff(now);
+  }
+}
+
 std::optional<HandoverPlan> HandoverPlanner::plan_handover(TimePoint now, const HandoverConditions& conditions) {
+  follow_drain_deadline(now, conditions);
   const Departure departure = get_departure(now, conditions);
   const bool is_forced = departure == Departure::forced;
-  const bool may_leave = !conditions.is_display_paused && (is_forced || conditions.can_carry_twin);
+  const bool may_leave =
+      conditions.should_leave || (!conditions.is_display_paused && (is_forced || conditions.can_carry_twin));
   std::optional<HandoverPlan> plan;
   if (may_leave) {
     // A closer site comes before an evacuation, which may search for a healthy server without end.

@@ -12,6 +12,7 @@ struct HandoverConditions {
   bool should_leave = false;
   bool should_evacuate = false;
   std::uint16_t lateness_ms = 0;
+  Duration drain_remaining_time{};
 
   bool is_feed_slow = false;  ///< The source's feed is slow, and other servers' feeds are not known to be.
   bool can_carry_twin = true;
@@ -27,7 +28,7 @@ struct HandoverPlan {
 /// Decides when a handover starts, and announces it first, so that its slack is in place throughout its freeze window.
 class HandoverPlanner {
  public:
-  explicit HandoverPlanner(const SiteSelector& selector) : selector_(selector) {}
+  explicit HandoverPlanner(SiteSelector& selector) : selector_(selector) {}
 
   /// Call it at least every second tick. A longer interval is a stall of the device.
   void record_wakeup(TimePoint now);
@@ -37,11 +38,15 @@ class HandoverPlanner {
   [[nodiscard]] bool is_handover_announced() const { return is_handover_announced_; }
 
  private:
+  /// Ends the selector's backoff whenever the time until a drain's deadline has halved, so that a player who cannot
+  /// leave adds only a logarithmic number of attempts, and still tries shortly before the edge exits.
+  void follow_drain_deadline(TimePoint now, const HandoverConditions& conditions);
   [[nodiscard]] std::optional<HandoverPlan> find_destination(TimePoint now, Departure departure,
                                                              std::uint16_t source_lateness_ms) const;
 
-  const SiteSelector& selector_;
+  SiteSelector& selector_;
   bool is_handover_announced_ = false;
+  Duration backoff_end_remaining_time_{};  ///< The drain_remaining_time at which the backoff ends next.
   TimePoint announcement_time_ = distant_past;
   TimePoint wakeup_time_ = distant_past;
   TimePoint device_stall_time_ = distant_past;

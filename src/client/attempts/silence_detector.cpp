@@ -5,7 +5,7 @@ namespace {
 
 /// The default lease of an instance whose client is silent.
 constexpr Duration instance_lease = 6s;
-/// Outlasts a 200 ms stall of a virtual machine.
+/// The silence before a switch if no crash is likely, or no token is left. It outlasts a pause of 200 ms.
 constexpr Duration stall_timeout = 230ms;
 
 }  // namespace

@@ -170,6 +170,23 @@ VideoStep Presenter::run_work(TimePoint now, const UnlockedRunner& run_unlocked)
   return VideoStep::other;
 }
 
+void Presenter::compare_hidden_frames(TimePoint now, bool should_decode) {
+  const Tick due_tick = context_.timeline.get_tick_at_deadline(now);
+  if (should_decode) {
+    visit_queues(attempts_, [&](DecodeQueue& queue) { queue.decode_through(now, due_tick); });
+  }
+  if (try_switch(now, now, due_tick) != nullptr) {
+    transition_.reset();
+  } else if (const DecodedFramePointer frame = find_displayable_frame(attempts_.get_source(), due_tick)) {
+    pair_with_twin(frame);
+    displayed_tick_ = frame->header.tick;
+  }
+  visit_queues(attempts_, [&](DecodeQueue& queue) {
+    queue.expire_through(due_tick);
+    queue.discard_through(displayed_tick_);
+  });
+}
+
 void Presenter::measure_blended_frame(const UnlockedRunner& run_unlocked) {
   const BlendedFrame blended = std::move(blended_frames_.front());
   blended_frames_.erase(blended_frames_.begin());

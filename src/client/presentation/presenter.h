@@ -15,6 +15,8 @@ class Presenter {
                                                             MutableByteView pixels, bool should_decode);
   /// Returns the rendered pose of the last frame that present_frame() has returned.
   [[nodiscard]] const std::optional<ViewPose>& get_displayed_pose() const { return displayed_pose_; }
+  /// Takes the place of present_frame() while the display is paused, so that the gate can open.
+  void compare_hidden_frames(TimePoint now, bool should_decode);
   /// See Client::run_video_work().
   [[nodiscard]] bool has_work() const {
     return pending_pair_ || !blended_frames_.empty() || find_second_queue_to_decode() != nullptr ||

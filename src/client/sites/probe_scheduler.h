@@ -7,9 +7,11 @@
 
 namespace twinrender {
 
-/// The timeout of an attempt's step. It outlasts a leader failover, during which no attach commits, and lets a fourth
-/// site succeed within 2 s.
-inline constexpr Duration attempt_timeout = 450ms;
+/// The longest gap that a fault may cause.
+inline constexpr Duration recovery_deadline = 2s;
+/// The timeout of an attempt's step. A fourth server still gets its turn within recovery_deadline. It outlasts a leader
+/// failover, during which no attach commits. A display counts as paused after this long too.
+inline constexpr Duration attempt_timeout = (recovery_deadline - 200ms) / 4;
 /// How long a client without frames waits for a site's reply or for its next datagram, besides the round trip.
 /// It outlasts a 100 ms stall of a virtual machine.
 inline constexpr Duration reply_timeout = 130ms;

@@ -39,6 +39,12 @@ SiteSummary SiteHistory::summarize_site(TimePoint now, GeoPosition site_position
   return summary;
 }
 
+void SiteHistory::end_penalties(TimePoint now) {
+  for (ServerRecord& record : records_) {
+    record.penalty_end_time = std::min(record.penalty_end_time, now);
+  }
+}
+
 Duration SiteHistory::add_jitter(Duration delay) {
   return delay + from_seconds(to_seconds(delay / 2) * static_cast<double>(random_()) / std::minstd_rand::max());
 }

@@ -49,6 +49,7 @@ class SiteHistory {
   /// Returns nullptr if nothing is known. touch_record() invalidates the pointer.
   [[nodiscard]] const ServerRecord* find_record(const std::string& server_id) const;
   [[nodiscard]] SiteSummary summarize_site(TimePoint now, GeoPosition site_position) const;
+  void end_penalties(TimePoint now);
   /// Adds up to half of delay, so that the players of one tram do not retry together.
   [[nodiscard]] Duration add_jitter(Duration delay);
 

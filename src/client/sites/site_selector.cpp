@@ -122,7 +122,7 @@ void SiteSelector::record_switch(TimePoint now, const std::string& server_id) {
 }
 
 void SiteSelector::record_refusal(TimePoint now, const std::string& server_id, Duration retry_delay) {
-  if (ServerRecord* record = touch_record(server_id)) {
+  if (ServerRecord* record = touch_unavailable_record(now, server_id)) {
     record->refusal_end_time = now + history_.add_jitter(retry_delay);
   }
 }
@@ -135,7 +135,7 @@ void SiteSelector::record_lateness(TimePoint now, const std::string& server_id, 
 }
 
 void SiteSelector::add_penalty(TimePoint now, const std::string& server_id, Duration penalty_min) {
-  if (ServerRecord* record = touch_record(server_id)) {
+  if (ServerRecord* record = touch_unavailable_record(now, server_id)) {
     record->penalty_end_time = now + history_.add_jitter(record->penalty.add_failure(now, penalty_min));
   }
 }
@@ -144,6 +144,11 @@ void SiteSelector::record_failure(TimePoint now, const std::string& server_id, D
   add_penalty(now, server_id, penalty_min);
   limiter_.record_attempt(now);
   limiter_.record_failure(now);
+}
+
+void SiteSelector::end_backoff(TimePoint now) {
+  history_.end_penalties(now);
+  limiter_ = {};
 }
 
 TimePoint SiteSelector::get_penalty_end_time(const std::string& server_id) const {
@@ -169,7 +174,7 @@ std::optional<SiteDescriptor> SiteSelector::propose_handover(TimePoint now, Depa
   const double horizon_cost_max_m = get_cost_max_m(trajectory.at_horizon);
 
   const SiteDescriptor* best_site = nullptr;
-  std::pair best_rank(true, std::numeric_limits<double>::infinity());
+  std::pair best_rank(never, std::numeric_limits<double>::infinity());
   const std::vector<NearbySite> forced_sites =
       is_forced ? find_nearest_sites(*sites_, *projection_, get_position(), scope_size_max) : std::vector<NearbySite>{};
   for (const NearbySite& nearby_site : is_forced ? forced_sites : nearby_sites_.get_sites()) {
@@ -186,9 +191,9 @@ std::optional<SiteDescriptor> SiteSelector::propose_handover(TimePoint now, Depa
         gain_m <= lateness_cost_m || (departure == Departure::none && is_damped(now, summary))) {
       continue;
     }
-    // Refusals expire before every site was asked, so only the nearest are asked again before the remaining ones.
-    const bool is_distant = is_forced && std::cmp_greater(&nearby_site - forced_sites.data(), server_sample_size);
-    const std::pair rank(is_distant && summary.retry_time > now - damping_window, horizon_distance_m + lateness_cost_m);
+    // Refusals expire before every site was asked, so the nearest would otherwise take all attempts.
+    const std::pair rank(is_forced && was_retry_unsuccessful_ ? std::max(summary.retry_time, now - penalty_max) : now,
+                         horizon_distance_m + lateness_cost_m);
     if (rank < best_rank) {
       best_rank = rank;
       best_site = &site;
@@ -299,6 +304,12 @@ bool SiteSelector::are_siblings(const std::string& server_id, const std::string&
 ServerRecord* SiteSelector::touch_record(const std::string& server_id) {
   const SiteDescriptor* server = find_server(server_id);
   return server != nullptr ? &history_.touch_record(*server) : nullptr;
+}
+
+ServerRecord* SiteSelector::touch_unavailable_record(TimePoint now, const std::string& server_id) {
+  ServerRecord* record = touch_record(server_id);
+  was_retry_unsuccessful_ = record != nullptr && record->get_retry_time() > now - penalty_max;
+  return record;
 }
 
 bool SiteSelector::is_damped(TimePoint now, const SiteSummary& site) const {

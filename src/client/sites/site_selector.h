@@ -67,11 +67,14 @@ class SiteSelector {
   void record_failure(TimePoint now, const std::string& server_id, Duration penalty_min = failure_penalty);
   /// See SitePenalty. The server is not proposed before its penalty, plus jitter, has passed.
   void add_penalty(TimePoint now, const std::string& server_id, Duration penalty_min);
+  /// Ends all penalties, and resets the limit on attempts. A further failure still doubles a server's last penalty.
+  void end_backoff(TimePoint now);
   [[nodiscard]] TimePoint get_penalty_end_time(const std::string& server_id) const;
   [[nodiscard]] AttemptLimiter& get_limiter() { return limiter_; }
 
   /// Returns any server of the destination site if a handover should start now. An evacuation goes only to a site that
-  /// is far less late than source_lateness_ms.
+  /// is far less late than source_lateness_ms. A forced departure alternates between retrying the nearest site and
+  /// asking the one that has waited longest for its turn.
   [[nodiscard]] std::optional<SiteDescriptor> propose_handover(TimePoint now, Departure departure = Departure::none,
                                                                std::uint16_t source_lateness_ms = 0) const;
   /// Returns one server for each of up to count_max sites, best first and regardless of penalties, for a join or a
@@ -110,6 +113,8 @@ class SiteSelector {
   /// Returns null for a server that is not in sites_.
   [[nodiscard]] const SiteDescriptor* find_server(const std::string& server_id) const;
   [[nodiscard]] ServerRecord* touch_record(const std::string& server_id);
+  /// Also sets was_retry_unsuccessful_.
+  [[nodiscard]] ServerRecord* touch_unavailable_record(TimePoint now, const std::string& server_id);
   /// Returns the number of servers that a handover to a site of server_count servers probes.
   [[nodiscard]] std::size_t get_sample_size(PlanePosition site_position, std::size_t server_count) const;
   [[nodiscard]] bool is_damped(TimePoint now, const SiteSummary& site) const;
@@ -130,6 +135,8 @@ class SiteSelector {
   SiteHistory history_;
   AttemptLimiter limiter_;
   DwellTimer dwell_timer_;
+  /// The latest refusal or failure has repeated an earlier one of its server.
+  bool was_retry_unsuccessful_ = false;
 
   std::optional<std::string> serving_server_id_;
   std::optional<PlanePosition> serving_site_position_;  ///< Absent if the site is not in sites_.
