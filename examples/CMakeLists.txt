@@ -23,7 +23,7 @@ endif()
 
 find_package(SDL2 CONFIG QUIET)
 if(SDL2_FOUND)
-  add_executable(desktop desktop/avatar.c desktop/main.c desktop/view.c)
+  add_executable(desktop desktop/avatar.c desktop/main.c desktop/sound.c desktop/view.c)
   # SDL2test has the font.
   target_link_libraries(desktop PRIVATE twinrender::client SDL2::SDL2test SDL2::SDL2 m)
 else()

@@ -30,6 +30,7 @@ void add_commands(CLI::App& app, CommandContext& context) {
   add_node_commands(app, context, add_network_emulation);
   add_keys_commands(app, context);
   add_status_command(app, context);
+  add_timeline_command(app, context);
   add_operator_commands(app, context);
   add_backup_commands(app, context);
   add_recover_command(app, context);

@@ -188,7 +188,8 @@ function drawClusterTiles() {
         (refusedCountMax > 0 ? `; joins refused to at least ${formatNumber(refusedCountMax)} players in 5 min` : ""),
       color: refusedCount > 0 ? "failure" : refusedCountMax > 0 ? "warning" : undefined },
     { label: "Handovers per second", value: formatNumber(computeSum(rates) / rates.length),
-      note: `${formatNumber(computeSum(cluster.freeze_buckets.map(({ count }) => count)))} in all` },
+      note: `${formatNumber(computeSum(cluster.freeze_buckets.map(({ count }) => count)))} since ` +
+        formatClockTime(cluster.totals_start_unix_s) },
     { label: "Servers ready", value: `${countSites("ready")} of ${sites.length}`,
       note: `${countSites("unreachable")} unreachable, ${slowCount} slow, ${countSites("draining")} draining`,
       color: siteStateColors[findWorstState(sites)] },
@@ -203,6 +204,8 @@ function isAboveFreezeLimit({ upper_bound_ms: bound }) {
 }
 
 function drawClusterCharts() {
+  getElement("freeze-note").textContent =
+    `Since ${formatClockTime(cluster.totals_start_unix_s)}: handovers by upper bound in ms`;
   drawBuckets(getElement("freeze"), cluster.freeze_buckets.map((bucket) => ({
     label: bucket.upper_bound_ms?.toLocaleString("en-US", { notation: "compact" }) ?? "∞",
     count: bucket.count, color: isAboveFreezeLimit(bucket) ? "failure" : "success",
@@ -307,11 +310,18 @@ function describeReason({ reason, gate_failure: failure }) {
 
 function createAttemptRow(attempt) {
   return [
-    attempt.unix_s ? new Date(1000 * attempt.unix_s).toLocaleTimeString("en-GB") : "earlier", attempt.kind,
+    formatClockTime(attempt.unix_s), attempt.kind,
     attempt.source_site_id, attempt.destination_site_id,
     createBadge(attempt.outcome, attempt.outcome === "completed" ? "success" : "warning"), describeReason(attempt),
     formatSecondsAsMs(attempt.freeze), formatSecondsAsMs(attempt.switched_after),
-    formatNumber(attempt.matched_frame_count > 0 ? attempt.window_ssim_min : null, "", 3), attempt.session_id];
+    formatNumber(attempt.matched_frame_count > 0 ? attempt.window_ssim_min : null, "", 3),
+    createSessionButton(attempt.session_id)];
+}
+
+function createFreezeRow(freeze) {
+  return [formatClockTime(freeze.unix_s), freeze.frozen_site_id,
+    createBadge(freeze.cause, causeColors[freeze.cause] ?? "muted"), formatSecondsAsMs(freeze.freeze),
+    createSessionButton(freeze.session_id)];
 }
 
 function drawConditions() {
@@ -330,12 +340,13 @@ function describeIncidentSample() {
   return `Lists ${countListed(({ kind, outcome }) => kind === "recovery" && outcome === "completed")} of ` +
     `${formatNumber(recoveryCount)} completed recoveries and ` +
     `${countListed(({ kind, outcome }) => kind === "handover" && ["completed", "cancelled"].includes(outcome))} of ` +
-    `${formatNumber(frozenCount)} frozen handovers since the edges started. The edges' logs have all.`;
+    `${formatNumber(frozenCount)} frozen handovers since ${formatClockTime(cluster.totals_start_unix_s)}. ` +
+    "The timelines have all.";
 }
 
 function drawCluster() {
   getElement("content").hidden = false;
-  getElement("update-time").textContent = `Updated ${new Date(1000 * cluster.unix_s).toLocaleTimeString("en-GB")}`;
+  getElement("update-time").textContent = `Updated ${formatClockTime(cluster.unix_s)}`;
   drawClusterTiles();
   drawConditions();
   if (comparedPair) {
@@ -351,6 +362,8 @@ function drawCluster() {
       ["Time", "Kind", "From", "To", "Outcome", "Reason", "Freeze", "Switch after", "SSIM", "Session"],
       cluster[name].map(createAttemptRow), "None yet");
   }
+  drawTable(getElement("freezes"), ["Time", "Server", "Cause", "Freeze", "Session"],
+    cluster.freezes.map(createFreezeRow), "None yet");
 }
 
 function drawPlayerMarker() {

@@ -1,10 +1,10 @@
-// The player's position and heading, and the inputs of the bundled game.
+// The player's position and heading, and the inputs and cues of the bundled game.
 #ifndef AVATAR_H
 #define AVATAR_H
 
 #include <twinrender/client.h>
 
-enum { angle_per_turn = 65536, move_payload_size = 13, tap_payload_size = 3 };
+enum { angle_per_turn = 65536, move_payload_size = 13, tap_payload_size = 3, catch_cue_type = 1 };
 
 /// Relative to the first site, which is the origin of the game's world.
 struct Vector {

@@ -1,5 +1,6 @@
 // A desktop client for the bundled game. See docs/integration.md.
 #include "../client_support.h"
+#include "sound.h"
 #include "view.h"
 
 enum { refresh_rate_hz = 60, drawing_time_ms = 4, move_interval_ms = 500, click_distance_max = 4 };
@@ -8,6 +9,7 @@ struct Session {
   twinrender_client* client;
   struct Avatar avatar;
   struct View view;
+  SDL_AudioDeviceID sound_device;
   uint64_t tap_sequence;  ///< Of the latest tap, until a frame shows it.
   int64_t tap_time_ns;
   int drag_distance;  ///< In pixels, since the mouse button went down.
@@ -104,12 +106,22 @@ static void handle_client_events(struct Session* session) {
   }
 }
 
+static void play_cues(struct Session* session) {
+  for (twinrender_cue cue; check_result(twinrender_client_poll_cue(session->client, &cue));) {
+    if (cue.size == 2 && cue.data[0] == catch_cue_type) {
+      add_message(&session->view, "catch with tap %llu", (unsigned long long)cue.id + 1);
+      play_catch_sound(session->sound_device, cue.data[1] / 256.0 - session->avatar.yaw / angle_per_turn);
+    }
+  }
+}
+
 static void take_frame(struct Session* session, int64_t display_time_ns, uint8_t* pixels, size_t size) {
   twinrender_frame frame;
   if (!check_result(twinrender_client_get_frame(session->client, display_time_ns, pixels, size, &frame))) {
     return;
   }
   upload_frame(&session->view, &frame, pixels);
+  play_cues(session);
   if (session->tap_sequence != 0 && frame.input_sequence >= session->tap_sequence) {
     add_message(&session->view, "tap displayed after %d ms", (int)((display_time_ns - session->tap_time_ns) / 1000000));
     session->tap_sequence = 0;
@@ -160,6 +172,7 @@ int main(int argc, char** argv) {
               twinrender_describe_result(TWINRENDER_ERROR_INVALID_FRAME_FORMAT));
   struct Session session = {.avatar = {.sites = sites, .site_count = settings.site_count}};
   open_view(&session.view, settings.frame_format);
+  session.sound_device = open_sound_device();
 
   uint8_t join_payload[move_payload_size];
   encode_move(&session.avatar, join_payload);

@@ -20,6 +20,7 @@ class DefectiveRenderer final : public Renderer {
 
   void advance(const Scene& scene) override { renderer_->advance(scene); }
   void render(const Scene& scene, MutableByteView frame) override { defect_(*renderer_, scene, format_, frame); }
+  std::span<const Cue> get_cues() override { return renderer_->get_cues(); }
 
  private:
   std::unique_ptr<Renderer> renderer_;

@@ -3,6 +3,7 @@
 #include <optional>
 #include <utility>
 
+#include "creatures/catch_cues.h"
 #include "creatures/exposure.h"
 #include "creatures/overlay.h"
 #include "creatures/particles.h"
@@ -106,7 +107,10 @@ class SceneRenderer final : public Renderer {
     }
     filter.blend_history(camera, scene.pose.field_of_view, exposure_.get_tone_curve(), frame.data());
     draw_overlay(scene.tick, get_player_data(*scene.avatar).score, scene.pose.field_of_view, frame.data());
+    cues_.update_cues(scene);
   }
+
+  std::span<const Cue> get_cues() override { return cues_.get_cues(); }
 
  private:
   void draw_tile(const Scene& scene, const TemporalFilter& filter, std::uint64_t pass_count,
@@ -147,6 +151,7 @@ class SceneRenderer final : public Renderer {
   std::uint64_t serial_state_ = 0;
   Exposure exposure_;
   Particles particles_;
+  CatchCues cues_;
   /// Second renderings trail the first ones by several ticks, so they have their own history.
   std::unique_ptr<TemporalFilter> second_filter_;
   TemporalFilter filter_;

@@ -1,5 +1,6 @@
 #include "creatures/scaled_renderer.h"
 
+#include "creatures/catch_cues.h"
 #include "creatures/exposure.h"
 #include "creatures/overlay.h"
 #include "creatures/particles.h"
@@ -33,7 +34,10 @@ class ScaledRenderer final : public Renderer {
     std::array<std::uint8_t, luma_size> overlay{};
     draw_overlay(scene.tick, get_player_data(*scene.avatar).score, scene.pose.field_of_view, overlay.data());
     ScaledCanvas(frame_scale_, scene.pose, frame).enlarge_overlay(overlay);
+    cues_.update_cues(scene);
   }
+
+  std::span<const Cue> get_cues() override { return cues_.get_cues(); }
 
  private:
   void draw_tile(const Scene& scene, MutableByteView frame) const {
@@ -48,6 +52,7 @@ class ScaledRenderer final : public Renderer {
   int frame_scale_;
   Exposure exposure_;
   Particles particles_;
+  CatchCues cues_;
 };
 
 }  // namespace

@@ -17,6 +17,7 @@ extern "C" {
 
 #define TWINRENDER_PAYLOAD_SIZE_MAX 128
 #define TWINRENDER_SITE_ID_SIZE_MAX 128
+#define TWINRENDER_CUE_DATA_SIZE_MAX 1024
 
 typedef struct twinrender_client twinrender_client;
 
@@ -131,6 +132,14 @@ typedef struct twinrender_frame {
   char site_id[TWINRENDER_SITE_ID_SIZE_MAX + 1];
 } twinrender_frame;
 
+/// Side data from the renderer, such as a sound or a vibration. See docs/cues.md.
+typedef struct twinrender_cue {
+  uint64_t id;
+  uint64_t tick;  ///< Of the frame for which the renderer emitted it. That frame itself may have been missed.
+  uint32_t size;
+  uint8_t data[TWINRENDER_CUE_DATA_SIZE_MAX];
+} twinrender_cue;
+
 /// Each names the fields of twinrender_event that it sets. The others are zero or empty. Ignore unknown types.
 typedef enum twinrender_event_type {
   TWINRENDER_EVENT_INPUT_ACKNOWLEDGED = 1,  ///< input_sequence, tick
@@ -233,6 +242,9 @@ twinrender_result twinrender_client_set_credentials(twinrender_client* client, c
 /// TWINRENDER_EMPTY means that the previous image stays; pixels is then unchanged.
 twinrender_result twinrender_client_get_frame(twinrender_client* client, int64_t display_time_ns, uint8_t* pixels,
                                               size_t size, twinrender_frame* frame);
+/// Takes the oldest cue of the frames that have been displayed. After each new frame, call it until it returns
+/// TWINRENDER_EMPTY. The handle keeps the newest 4096.
+twinrender_result twinrender_client_poll_cue(twinrender_client* client, twinrender_cue* cue);
 /// Takes the oldest event. The handle keeps the newest 4096.
 twinrender_result twinrender_client_poll_event(twinrender_client* client, twinrender_event* event);
 /// Explains the last TWINRENDER_EVENT_HANDOVER_FINISHED that twinrender_client_poll_event() has returned, if its reason

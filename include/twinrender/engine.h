@@ -85,6 +85,9 @@ twinrender_result twinrender_engine_report_ready(twinrender_engine* engine, uint
 /// of which 3 render.
 twinrender_result twinrender_engine_receive_request(twinrender_engine* engine, int timeout_ms,
                                                     twinrender_request* request);
+/// Adds a Cue of cue.h to the oldest incomplete request, which must render. Only the thread that completes requests may
+/// call it. Returns TWINRENDER_ERROR_PAYLOAD_TOO_LARGE beyond 32 cues or 1024 bytes of data for that frame.
+twinrender_result twinrender_engine_add_cue(twinrender_engine* engine, uint64_t id, const uint8_t* data, size_t size);
 /// Completes the oldest incomplete request. device_time_ns is how long it has occupied a shared GPU, or 0.
 twinrender_result twinrender_engine_complete_request(twinrender_engine* engine, int64_t device_time_ns);
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "twinrender/cue.h"
 #include "twinrender/entity.h"
 #include "twinrender/stream_codec.h"
 
@@ -63,6 +64,8 @@ class Renderer {
   [[nodiscard]] virtual bool write_cosmetic_mask(MutableByteView /*mask*/) { return false; }
   /// Optional. See AsyncRenderer::reset_for_reuse(). is_ready() is polled again afterwards.
   [[nodiscard]] virtual bool reset_for_reuse() { return false; }
+  /// Optional. It follows each render(), and returns that frame's cues, which stay valid until the next call.
+  [[nodiscard]] virtual std::span<const Cue> get_cues() { return {}; }
 };
 
 /// An AsyncRenderer has at most this many frames that it has not completed.
@@ -88,6 +91,8 @@ struct RenderResult {
   const FrameSurface* surface = nullptr;
   /// The renderer supplies masks. It is equal in all compared frames, also in those without any effect.
   bool has_cosmetic_mask = false;
+  /// RendererListener::complete_frame() copies them.
+  std::span<const Cue> cues;
 };
 
 /// The resources of one renderer that the edge cannot measure itself. The times are totals since its creation.

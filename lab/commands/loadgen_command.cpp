@@ -4,7 +4,7 @@
 #include <numeric>
 
 #include "commands/lab_commands.h"
-#include "daemon/cluster_config.h"
+#include "daemon/cluster_admin.h"
 #include "daemon/keys.h"
 #include "loadgen/load_generator.h"
 #include "protocol/errors.h"
@@ -24,10 +24,7 @@ struct LoadgenArguments {
 };
 
 void apply_cluster_config(const std::filesystem::path& config_path, LoadGeneratorSettings& settings) {
-  const ClusterConfig config = load_cluster_config(config_path);
-  if (config.edges.empty()) {
-    throw InputError(fmt::format("{}: the cluster has no edge", config_path.string()));
-  }
+  const ClusterConfig config = complete_edges(load_cluster_config(config_path));
   for (const EdgeConfig& edge : config.edges) {
     settings.sites.push_back({edge.settings.site.id, edge.settings.site.position, resolve_address(edge.address)});
   }

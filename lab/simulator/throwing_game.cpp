@@ -34,6 +34,7 @@ class ThrowingRenderer final : public Decorator<Renderer> {
   void prefetch() const override { begin_call(GameCall::prefetch).prefetch(); }
   void render(const Scene& scene, MutableByteView frame) override { begin_call(GameCall::render).render(scene, frame); }
   bool write_cosmetic_mask(MutableByteView mask) override { return get_target().write_cosmetic_mask(mask); }
+  std::span<const Cue> get_cues() override { return get_target().get_cues(); }
   bool reset_for_reuse() override { return get_target().reset_for_reuse(); }
 };
 

@@ -13,7 +13,8 @@ namespace {
 
 /// Throws AdminError unless every node that is not down reloads, and then has a certificate that is valid until
 /// expiry_min_unix_s and the same token keys.
-void reload_nodes(const ClusterConfig& config, std::int64_t expiry_min_unix_s) {
+void reload_nodes(const ClusterConfig& file_config, std::int64_t expiry_min_unix_s) {
+  const ClusterConfig config = ClusterAdmin(file_config).discover_edges();
   const ClusterAdmin admin(config);
   LogicReplies logic_replies = admin.query_logic_nodes(&AdminClient::reload_keys);
   EdgeReplies edge_replies = admin.query_edges(&AdminClient::reload_keys);

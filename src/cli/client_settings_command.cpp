@@ -39,7 +39,7 @@ void add_client_settings_command(CLI::App& app, CommandContext& context) {
   const CLI::Option* browser =
       command.add_flag("--browser")->description("Add the edges' certificate fingerprints; needs token_keys.toml");
   set_config_callback(command, [&context, browser](const ClusterConfig& config) {
-    print_client_settings(config, context.game, browser->as<bool>());
+    print_client_settings(complete_edges(config), context.game, browser->as<bool>());
   });
 }
 

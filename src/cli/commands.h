@@ -26,6 +26,7 @@ void add_node_commands(CLI::App& app, CommandContext& context, NodeHooks (*exten
 void add_keys_commands(CLI::App& app, CommandContext& context);
 void add_recover_command(CLI::App& app, CommandContext& context);
 void add_status_command(CLI::App& app, CommandContext& context);
+void add_timeline_command(CLI::App& app, CommandContext& context);
 void add_operator_commands(CLI::App& app, CommandContext& context);
 
 /// Adds the subcommands renew and reload to the command keys.

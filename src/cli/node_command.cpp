@@ -9,6 +9,39 @@
 #include "daemon/node_signals.h"
 
 namespace twinrender {
+namespace {
+
+void add_edge_command(CLI::App& app, CommandContext& context, NodeHooks (*extension)(const NodeEnvironment&)) {
+  CLI::App* edge = app.add_subcommand("edge", "Run an edge site");
+  edge->preparse_callback([](std::size_t) { defer_reload_signal(); });
+  const auto identity = std::make_shared<EdgeIdentity>();
+  const CLI::Option* path = add_config_option(*edge);
+  edge->add_option("--site", identity->site_id, "Its site_id. Without --address, it selects an [[edge]] table")
+      ->required()
+      ->type_name("ID")
+      ->envname("TWINRENDER_SITE");
+  CLI::Option* address = edge->add_option("--address", identity->address, "Where clients reach an edge without a table")
+                             ->type_name("HOST:PORT")
+                             ->envname("TWINRENDER_ADDRESS");
+  const auto add_key_option = [&](const char* name, auto& value, const char* type_name, const char* variable) {
+    return edge->add_option(name, value, "As in an [[edge]] table")
+        ->type_name(type_name)
+        ->envname(variable)
+        ->needs(address);
+  };
+  address->needs(add_key_option("--latitude", identity->position.latitude, "DEGREES", "TWINRENDER_LATITUDE"));
+  address->needs(add_key_option("--longitude", identity->position.longitude, "DEGREES", "TWINRENDER_LONGITUDE"));
+  add_key_option("--bind-address", identity->bind_address, "HOST:PORT", "TWINRENDER_BIND_ADDRESS");
+  add_key_option("--admin-address", identity->admin_address, "HOST:PORT", "TWINRENDER_ADMIN_ADDRESS");
+  edge->callback([&context, path, address, identity, extension] {
+    log_fatal_errors_as_json({{"site_id", identity->site_id}});
+    const ClusterConfig config =
+        load_cluster_config(path->as<std::string>(), address->empty() ? std::nullopt : std::optional(*identity));
+    run_edge_daemon(config, identity->site_id, context.game, extension);
+  });
+}
+
+}  // namespace
 
 void add_node_commands(CLI::App& app, CommandContext& context, NodeHooks (*extension)(const NodeEnvironment&)) {
   CLI::App* logic = app.add_subcommand("logic", "Run a logic node");
@@ -25,14 +58,7 @@ void add_node_commands(CLI::App& app, CommandContext& context, NodeHooks (*exten
   });
   logic->parse_complete_callback([id] { log_fatal_errors_as_json({{"node_id", id->as<NodeId>()}}); });
 
-  CLI::App* edge = app.add_subcommand("edge", "Run an edge site");
-  edge->preparse_callback([](std::size_t) { defer_reload_signal(); });
-  const CLI::Option* site =
-      edge->add_option("--site", "The site_id of its [[edge]] table")->required()->type_name("ID");
-  set_config_callback(*edge, [&context, site, extension](const ClusterConfig& config) {
-    run_edge_daemon(config, site->as<std::string>(), context.game, extension);
-  });
-  edge->parse_complete_callback([site] { log_fatal_errors_as_json({{"site_id", site->as<std::string>()}}); });
+  add_edge_command(app, context, extension);
 
   CLI::App* validate = app.add_subcommand("config", "The cluster configuration")
                            ->require_subcommand(1)

@@ -15,7 +15,8 @@ namespace {
 constexpr Duration progress_interval = 250ms;
 
 /// Drains every edge of config. One that does not answer stops no other's drain, and fails the command at the end.
-void drain_edges(const ClusterConfig& config, const std::string& name, double sessions_per_s, Duration timeout) {
+void drain_edges(const ClusterConfig& config, const std::string& name, std::optional<double> sessions_per_s,
+                 Duration timeout) {
   const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
   const ClusterAdmin admin(config);
   const EdgeReplies first_replies =
@@ -63,7 +64,9 @@ void add_drain_command(CLI::App& app) {
           ->check(CLI::Range(0.001, 1e6).description(""));
   const CLI::Option* cancel = drain->add_flag("--cancel")->description("End the drain")->excludes(rate);
   const CLI::Option* timeout = add_timeout_option(*drain, 300);
-  set_config_callback(*drain, [=](const ClusterConfig& config) {
+  set_config_callback(*drain, [=](const ClusterConfig& file_config) {
+    const bool needs_discovery = all_servers->as<bool>() || file_config.find_edge(site->as<std::string>()) == nullptr;
+    const ClusterConfig config = needs_discovery ? ClusterAdmin(file_config).discover_edges() : file_config;
     const EdgeConfig& edge = config.get_edge(site->as<std::string>());
     const std::string& site_id = edge.settings.site.id;
     ClusterConfig selection = config.select_site(site_id);
@@ -77,8 +80,8 @@ void add_drain_command(CLI::App& app) {
     if (cancel->as<bool>()) {
       check_replies(ClusterAdmin(selection).query_edges(&AdminClient::cancel_drain));
     } else {
-      drain_edges(selection, name, rate->empty() ? edge.drain_sessions_per_s : rate->as<double>(),
-                  get_timeout(timeout));
+      const auto default_rate = edge.is_discovered ? std::nullopt : std::optional(edge.drain_sessions_per_s);
+      drain_edges(selection, name, rate->empty() ? default_rate : rate->as<double>(), get_timeout(timeout));
     }
     if (all_servers->as<bool>()) {
       check_replies(ClusterAdmin(config).query_unlisted_nodes(edge.settings.site.position).second);

@@ -1,9 +1,9 @@
-#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <future>
 
 #include "cli/config_option.h"
+#include "cli/table.h"
 #include "daemon/cluster_admin.h"
 #include "daemon/fleet_conditions.h"
 #include "daemon/node_conditions.h"
@@ -14,32 +14,6 @@ namespace twinrender {
 namespace {
 
 using nlohmann::json;
-using Row = std::vector<std::string>;
-
-/// The first row is the header. The last cell of a row does not widen its column.
-void print_table(const std::vector<Row>& rows) {
-  std::vector<std::size_t> widths(rows.front().size());
-  for (const Row& row : rows) {
-    for (std::size_t index = 0; index + 1 < row.size(); ++index) {
-      widths[index] = std::max(widths[index], row[index].size());
-    }
-  }
-  for (const Row& row : rows) {
-    for (std::size_t index = 0; index + 1 < row.size(); ++index) {
-      fmt::print("{:{}}  ", row[index], widths[index]);
-    }
-    fmt::print("{}\n", row.back());
-  }
-}
-
-/// A control character in a site's id would break the row or command the terminal.
-std::string escape_cell(const std::string& text) {
-  return std::ranges::any_of(text, absl::ascii_iscntrl) ? fmt::format("{:?}", text) : text;
-}
-
-Row make_row(const auto&... cells) {
-  return {escape_cell(fmt::format("{}", cells))...};
-}
 
 std::string format_milliseconds(Duration duration) {
   return fmt::format("{:.1f} ms", std::chrono::duration<double, std::milli>(duration).count());
@@ -183,15 +157,21 @@ std::string describe_voter_shortage(const LogicStatus& leader) {
       voter_count, rollback_tolerant_voter_count_min);
 }
 
-/// Returns is_cluster_healthy(). With a position, config has only the edges there.
-bool print_status(ClusterConfig config, std::optional<GeoPosition> position, bool is_json, bool is_by_site) {
-  const ClusterAdmin admin(config);
-  std::future<LogicReplies> pending = std::async(std::launch::async, [&] { return admin.query_logic_nodes(); });
+/// Returns is_cluster_healthy(). With a site_id, it shows only the edges at that one's position.
+bool print_status(const ClusterConfig& file_config, const std::optional<std::string>& site_id, bool is_json,
+                  bool is_by_site) {
+  const ClusterAdmin admin(file_config);
+  LogicReplies logic_nodes = admin.query_logic_nodes();
+  ClusterConfig config = admin.discover_edges(logic_nodes);
+  std::optional<GeoPosition> position;
+  if (site_id) {
+    config = config.select_site(*site_id);
+    position = config.edges.front().settings.site.position;
+  }
   std::future<AddressReplies> addresses = std::async(std::launch::async, resolve_edge_addresses, std::cref(config));
-  EdgeReplies edges = admin.query_edges();
+  EdgeReplies edges = ClusterAdmin(config).query_edges();
   add_fleet_conditions(try_load_token_keys(config.keys_directory), edges);
   add_address_conditions(addresses.get(), edges);
-  LogicReplies logic_nodes = pending.get();
   const std::optional<LogicStatus> leader = find_leader(logic_nodes);
   // The leader may itself be a node that the configuration lacks.
   if (const std::optional<LogicStatus> source = leader ? leader : logic_nodes.front().status) {
@@ -238,9 +218,8 @@ void add_status_command(CLI::App& app, CommandContext& context) {
   const CLI::Option* site =
       status->add_option("--site", "Query only the edges with this one's coordinates")->type_name("ID");
   set_config_callback(*status, [=, &context](const ClusterConfig& config) {
-    const ClusterConfig selection = site->empty() ? config : config.select_site(site->as<std::string>());
-    const auto position = site->empty() ? std::nullopt : std::optional(selection.edges.front().settings.site.position);
-    context.exit_status = print_status(selection, position, is_json->as<bool>(), is_by_site->as<bool>()) ? 0 : 1;
+    const auto site_id = site->empty() ? std::nullopt : std::optional(site->as<std::string>());
+    context.exit_status = print_status(config, site_id, is_json->as<bool>(), is_by_site->as<bool>()) ? 0 : 1;
   });
 }
 

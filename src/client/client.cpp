@@ -235,6 +235,7 @@ void Client::handle_timeout(TimePoint now) {
   }
   if (!client.attempts.is_closed()) {
     client.outages.handle_timeout(now, client.attempts.get_streams());
+    client.context.reports.handle_timeout(now, client.attempts.get_source());
   }
   if (!client.context.selector.has_position()) {
     client.deadline = now + idle_interval;
@@ -267,7 +268,11 @@ std::optional<PresentedFrame> Client::get_frame(TimePoint now, TimePoint display
   Stream* source = implementation_->attempts.get_source();
   if (implementation_->freezes.record_refresh(display_time, source, implementation_->attempts.is_replacing_source(),
                                               frame ? std::optional(frame->tick) : std::nullopt)) {
-    source->send_message(get_freeze());
+    implementation_->context.reports.report_freeze(display_time, get_freeze(), source);
+  }
+  if (frame) {
+    implementation_->context.reports.record_frame(*source);
+    implementation_->context.cues.record_displayed_frame(frame->epoch, frame->tick);
   }
   implementation_->finish_video_work(now);
   return frame;
@@ -340,7 +345,14 @@ std::optional<ClientEvent> Client::poll_event() {
   return implementation_->context.events.pop();
 }
 
+std::optional<FrameCue> Client::poll_cue() {
+  return implementation_->context.cues.take_cue();
+}
+
 void Client::close(TimePoint now) {
+  if (!implementation_->attempts.is_closed() && implementation_->freezes.get_current_missed_count() > 0U) {
+    implementation_->context.reports.report_freeze(now, get_freeze(), implementation_->attempts.get_source());
+  }
   implementation_->attempts.close_session(now);
 }
 

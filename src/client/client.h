@@ -9,6 +9,7 @@
 #include "client/transport/flow_monitor.h"
 #include "imaging/reprojection.h"
 #include "protocol/environment.h"
+#include "protocol/frame_cue.h"
 #include "twinrender/game.h"
 
 namespace twinrender {
@@ -78,6 +79,8 @@ class Client {
   bool handle_decoder_report(TimePoint now, DecoderId decoder_id, const DecoderReport& report);
 
   [[nodiscard]] std::optional<ClientEvent> poll_event();
+  /// Returns the oldest cue of the frames that get_frame() has returned. See docs/cues.md.
+  [[nodiscard]] std::optional<FrameCue> poll_cue();
   /// Ends the session and reports every unfinished attempt.
   void close(TimePoint now);
 

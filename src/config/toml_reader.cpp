@@ -79,18 +79,34 @@ void TomlReader::read_file(const std::filesystem::path& path, const Callback& re
   TomlReader(path, root).read_all_keys(read);
 }
 
+const toml::table* TomlReader::find_table(std::string_view key) {
+  const auto* node =
+      key.empty() ? nullptr : find_node(key, [](const toml::node& value) { return value.is_table(); }, "a table");
+  return node != nullptr ? node->as_table() : nullptr;
+}
+
+const toml::node* TomlReader::find_value(std::string_view key) const {
+  return table_.contains(key) || defaults_ == nullptr ? table_.get(key) : defaults_->get(key);
+}
+
 void TomlReader::read_table(std::string_view key, const Callback& read) {
-  if (const auto* node = find_node(key, [](const toml::node& value) { return value.is_table(); }, "a table")) {
-    TomlReader(path_, *node->as_table()).read_all_keys(read);
+  if (const toml::table* table = find_table(key)) {
+    TomlReader(path_, *table).read_all_keys(read);
   }
 }
 
-void TomlReader::read_tables(std::string_view key, const Callback& read) {
+void TomlReader::read_tables(std::string_view key, const Callback& read, std::string_view defaults_key) {
+  const toml::table* defaults = find_table(defaults_key);
   if (const auto* node = find_node(key, is_array_of<toml::table>, fmt::format("tables written as [[{}]]", key))) {
     for (const toml::node& element : *node->as_array()) {
-      TomlReader(path_, *element.as_table()).read_all_keys(read);
+      TomlReader(path_, *element.as_table(), defaults).read_all_keys(read);
     }
   }
+}
+
+void TomlReader::read_other_table(const toml::table& table, std::string_view origin, const Callback& read,
+                                  std::string_view defaults_key) {
+  TomlReader(path_, table, find_table(defaults_key), origin).read_all_keys(read);
 }
 
 std::optional<bool> TomlReader::find_boolean(std::string_view key) {
@@ -149,7 +165,10 @@ std::optional<std::size_t> TomlReader::find_name_index(std::string_view key, std
 }
 
 void TomlReader::throw_error(std::string_view key, std::string_view cause) const {
-  const toml::node* node = table_.get(key);
+  const toml::node* node = find_value(key);
+  if (!origin_.empty() && (node == nullptr || table_.contains(key))) {
+    throw InputError(fmt::format("{}: {}", origin_, cause));
+  }
   throw InputError(fmt::format("{}:{}: {}", path_.string(), (node ? *node : table_).source().begin.line, cause));
 }
 
@@ -162,7 +181,7 @@ const toml::node* TomlReader::find_node(std::string_view key, bool (*has_expecte
   if (std::ranges::find(known_keys_, key) == known_keys_.end()) {
     known_keys_.emplace_back(key);
   }
-  const toml::node* node = table_.get(key);
+  const toml::node* node = find_value(key);
   if (node && !has_expected_type(*node)) {
     throw_error(key, fmt::format("{} has type {}; expected {}", key, fmt::streamed(node->type()), type_name));
   }
@@ -171,9 +190,12 @@ const toml::node* TomlReader::find_node(std::string_view key, bool (*has_expecte
 
 void TomlReader::read_all_keys(const Callback& read) {
   read(*this);
-  for (const auto& [key, node] : table_) {
-    if (std::ranges::find(known_keys_, key.str()) == known_keys_.end()) {
-      throw_error(key, fmt::format("unknown key {:?}; expected one of {}", key.str(), fmt::join(known_keys_, ", ")));
+  const toml::table empty_table;
+  for (const toml::table* table : {&table_, defaults_ != nullptr ? defaults_ : &empty_table}) {
+    for (const auto& [key, node] : *table) {
+      if (std::ranges::find(known_keys_, key.str()) == known_keys_.end()) {
+        throw_error(key, fmt::format("unknown key {:?}; expected one of {}", key.str(), fmt::join(known_keys_, ", ")));
+      }
     }
   }
 }

@@ -26,8 +26,11 @@ class TomlReader {
   static void read_file(const std::filesystem::path& path, const Callback& read);
   /// Calls read with the table [key], if it is present.
   void read_table(std::string_view key, const Callback& read);
-  /// Calls read with each table [[key]].
-  void read_tables(std::string_view key, const Callback& read);
+  /// Calls read with each table [[key]]. The table [defaults_key], if it is present, supplies the keys that one lacks.
+  void read_tables(std::string_view key, const Callback& read, std::string_view defaults_key = {});
+  /// The same for one table from outside the file. origin replaces the file and line in the errors of its keys.
+  void read_other_table(const toml::table& table, std::string_view origin, const Callback& read,
+                        std::string_view defaults_key);
 
   [[nodiscard]] std::optional<bool> find_boolean(std::string_view key);
   /// The bounds are inclusive.
@@ -64,7 +67,12 @@ class TomlReader {
   [[noreturn]] void throw_error(std::string_view key, std::string_view cause) const;
 
  private:
-  TomlReader(const std::filesystem::path& path, const toml::table& table) : path_(path), table_(table) {}
+  TomlReader(const std::filesystem::path& path, const toml::table& table, const toml::table* defaults = nullptr,
+             std::string_view origin = {})
+      : path_(path), table_(table), defaults_(defaults), origin_(origin) {}
+
+  [[nodiscard]] const toml::table* find_table(std::string_view key);
+  [[nodiscard]] const toml::node* find_value(std::string_view key) const;
 
   template <typename Value>
   Value require_value(std::string_view key, std::optional<Value> value) const {
@@ -81,6 +89,8 @@ class TomlReader {
 
   const std::filesystem::path& path_;
   const toml::table& table_;
+  const toml::table* defaults_;
+  std::string_view origin_;
   std::vector<std::string> known_keys_;
 };
 

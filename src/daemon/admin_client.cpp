@@ -30,7 +30,36 @@ Status parse_status(const std::string& address, const std::string& body, const c
   throw AdminError(fmt::format("{} is another kind of node: its status lacks \"{}\"", address, required_key));
 }
 
+template <typename Reply>
+Reply decode_reply(const std::string& address, const std::string& body) {
+  std::optional<Reply> reply =
+      decode_message<Reply>(ByteView(reinterpret_cast<const std::uint8_t*>(body.data()), body.size()));
+  if (!reply) {
+    throw AdminError(fmt::format("{} sent a malformed reply", address));
+  }
+  return *std::move(reply);
+}
+
 }  // namespace
+
+void check_http_reply(const std::string& address, std::string_view path, const HttpReply& reply) {
+  if (reply.status == 0) {
+    throw NodeUnavailableError(
+        fmt::format("{} is unreachable: {}", address, reply.has_connected ? "no reply" : "cannot connect"));
+  }
+  if (reply.status != 200) {
+    const std::string text = fmt::format("{} refused {} with status {}: {}", address, path, reply.status, reply.body);
+    if (reply.status == 503) {
+      throw NodeUnavailableError(text);
+    }
+    throw AdminError(text);
+  }
+}
+
+EdgeStatus parse_edge_status(const std::string& address, const HttpReply& reply) {
+  check_http_reply(address, admin_paths::status, reply);
+  return parse_status<EdgeStatus>(address, reply.body, "site");
+}
 
 AdminClient::AdminClient(std::string address, std::string secret, Duration timeout)
     : address_(std::move(address)), secret_(std::move(secret)), timeout_(timeout) {}
@@ -60,16 +89,9 @@ std::string AdminClient::send_request(httplib::Client& client, const std::string
 
 void AdminClient::check_result(const std::string& path, const httplib::Result& result) const {
   if (!result) {
-    throw NodeUnavailableError(fmt::format("{} is unreachable: {}", address_,
-                                           result.error() == httplib::Error::Read ? "no reply" : "cannot connect"));
-  }
-  if (result->status != 200) {
-    const std::string text =
-        fmt::format("{} refused {} with status {}: {}", address_, path, result->status, result->body);
-    if (result->status == 503) {
-      throw NodeUnavailableError(text);
-    }
-    throw AdminError(text);
+    check_http_reply(address_, path, {.has_connected = result.error() == httplib::Error::Read});
+  } else if (result->status != 200) {
+    check_http_reply(address_, path, {true, result->status, result->body});
   }
 }
 
@@ -97,6 +119,26 @@ std::string AdminClient::get_metrics() const {
 
 LogicStatus AdminClient::get_logic_status() const {
   return parse_status<LogicStatus>(address_, send_request(admin_paths::status), "consensus");
+}
+
+LogicStatus AdminClient::get_brief_logic_status() const {
+  return parse_status<LogicStatus>(address_, send_request(admin_paths::brief_status), "consensus");
+}
+
+HeartbeatReply AdminClient::get_heartbeats() const {
+  return decode_reply<HeartbeatReply>(address_, send_request(admin_paths::heartbeats));
+}
+
+TimelineReply AdminClient::find_timeline_events(const TimelineQuery& query) const {
+  return decode_reply<TimelineReply>(
+      address_, send_request(fmt::format("{}?{}={}", admin_paths::timeline,
+                                         query.is_account ? "account_id" : "session_id", query.id)));
+}
+
+TimelineReply AdminClient::read_timeline_tail(const TimelinePosition& start) const {
+  return decode_reply<TimelineReply>(
+      address_, send_request(fmt::format("{}?process_id={}&position={}", admin_paths::timeline_tail, start.process_id,
+                                         start.position)));
 }
 
 void AdminClient::add_member(const Member& member) const {
@@ -174,11 +216,11 @@ void AdminClient::release_replaced_world(Tick tick) const {
 }
 
 EdgeStatus AdminClient::get_edge_status() const {
-  return parse_status<EdgeStatus>(address_, send_request(admin_paths::status), "site");
+  return parse_edge_status(address_, {true, 200, send_request(admin_paths::status)});
 }
 
-void AdminClient::start_drain(double sessions_per_s) const {
-  send_command(admin_paths::start_drain, {{"sessions_per_s", sessions_per_s}});
+void AdminClient::start_drain(std::optional<double> sessions_per_s) const {
+  send_command(admin_paths::start_drain, sessions_per_s ? json{{"sessions_per_s", *sessions_per_s}} : json::object());
 }
 
 void AdminClient::cancel_drain() const {

@@ -5,7 +5,9 @@
 #include <nlohmann/json_fwd.hpp>
 #include <stdexcept>
 
+#include "daemon/concurrent_get.h"
 #include "daemon/node_status.h"
+#include "daemon/telemetry/timeline_store.h"
 
 namespace httplib {
 class Client;
@@ -26,12 +28,18 @@ class NodeUnavailableError : public AdminError {
   using AdminError::AdminError;
 };
 
+/// It applies to connecting and to the reply. A paused process accepts connections and never replies.
+inline constexpr Duration admin_timeout = 2s;
+
+/// Both throw AdminError unless reply has status 200. The latter parses a reply to admin_paths::status.
+void check_http_reply(const std::string& address, std::string_view path, const HttpReply& reply);
+[[nodiscard]] EdgeStatus parse_edge_status(const std::string& address, const HttpReply& reply);
+
 /// A client of one node's admin API. Each call blocks on a connection of its own, so the object is thread-safe.
 /// Every function except is_ready() throws AdminError.
 class AdminClient {
  public:
-  /// timeout applies to connecting and to the reply. A paused process accepts connections and never replies.
-  AdminClient(std::string address, std::string secret, Duration timeout = 2s);
+  AdminClient(std::string address, std::string secret, Duration timeout = admin_timeout);
 
   /// Returns false also if the node is unreachable. A draining edge is not ready.
   [[nodiscard]] bool is_ready() const;
@@ -40,6 +48,12 @@ class AdminClient {
 
   // Logic nodes.
   [[nodiscard]] LogicStatus get_logic_status() const;
+  /// Only a leader fills the fields that grow with the edges.
+  [[nodiscard]] LogicStatus get_brief_logic_status() const;
+  [[nodiscard]] HeartbeatReply get_heartbeats() const;
+  /// See TimelineStore.
+  [[nodiscard]] TimelineReply find_timeline_events(const TimelineQuery& query) const;
+  [[nodiscard]] TimelineReply read_timeline_tail(const TimelinePosition& start) const;
   /// Each moves the membership one step, on the leader only. Repeat it until LogicStatus::members shows the result.
   void add_member(const Member& member) const;
   void remove_member(NodeId id) const;
@@ -59,7 +73,8 @@ class AdminClient {
 
   // Edges.
   [[nodiscard]] EdgeStatus get_edge_status() const;
-  void start_drain(double sessions_per_s) const;
+  /// Without sessions_per_s, the edge uses its drain_sessions_per_s.
+  void start_drain(std::optional<double> sessions_per_s) const;
   void cancel_drain() const;
   void set_migrations_paused(bool is_paused) const;
   /// Makes the edge read its token keys again.

@@ -26,6 +26,15 @@ RestoreOptions parse_restore_options(const std::string& restore_id, const std::s
   return options;
 }
 
+std::uint64_t parse_integer_parameter(const QueryParameters& parameters, const std::string& name) {
+  const auto entry = parameters.find(name);
+  std::uint64_t value = 0;
+  if (entry == parameters.end() || !absl::SimpleAtoi(entry->second, &value)) {
+    throw InputError(fmt::format("{} must be a nonnegative decimal integer of at most 64 bits", name));
+  }
+  return value;
+}
+
 json parse_request_body(const std::string& text) {
   return text.empty() ? json::object() : json::parse(text);
 }

@@ -30,6 +30,10 @@ struct RestoreOptions {
 [[nodiscard]] RestoreOptions parse_restore_options(const std::string& restore_id,
                                                    const std::string& allow_other_cluster, const std::string& staged);
 
+using QueryParameters = std::map<std::string, std::string>;
+
+[[nodiscard]] std::uint64_t parse_integer_parameter(const QueryParameters& parameters, const std::string& name);
+
 /// An empty text is an empty object.
 [[nodiscard]] nlohmann::json parse_request_body(const std::string& text);
 

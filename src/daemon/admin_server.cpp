@@ -74,6 +74,11 @@ void add_routes(httplib::Server& server, const AdminRoutes& routes) {
       run(request);
     });
   }
+  for (const auto& query : routes.queries) {
+    server.Get(query.first, [run = query.second](const Request& request, Response& response) {
+      response.set_content(run({request.params.begin(), request.params.end()}), "application/octet-stream");
+    });
+  }
   if (routes.start_restore) {
     add_backup_routes(server, routes);
   }

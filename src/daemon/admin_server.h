@@ -12,6 +12,9 @@ namespace twinrender {
 /// By path. Each receives the body of a POST request.
 using AdminCommands = std::map<std::string, std::function<void(const nlohmann::json&)>>;
 
+/// By path. Each answers a GET request.
+using AdminQueries = std::map<std::string, std::function<std::string(const QueryParameters&)>>;
+
 /// The functions run on the server's threads. They may throw like an HttpHandler.
 struct AdminRoutes {
   /// Also serves as the liveness check: it throws if the event loop does not answer.
@@ -22,6 +25,7 @@ struct AdminRoutes {
   /// Only a logic node has these two. They return, by path, and take a backup file.
   std::map<std::string, std::function<ByteRope()>> downloads;
   std::function<void(const RestoreOptions&, const ByteRope&)> start_restore;
+  AdminQueries queries;
 };
 
 /// Serves a node's admin API.

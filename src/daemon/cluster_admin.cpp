@@ -6,6 +6,7 @@
 #include <set>
 #include <thread>
 
+#include "daemon/admin_paths.h"
 #include "daemon/keys.h"
 #include "daemon/node_conditions.h"
 #include "logic/consensus/membership.h"
@@ -17,6 +18,7 @@ namespace twinrender {
 namespace {
 
 constexpr Duration repeat_interval = 50ms;
+constexpr int discovery_round_count_max = 2;
 /// Outlasts an election, also one after the reconnections of a certificate renewal.
 constexpr Duration directory_timeout = 10s;
 /// Outlasts the lease of an edge that has just stopped.
@@ -125,6 +127,14 @@ AddressReplies resolve_edge_addresses(const ClusterConfig& config) {
       config.edges, [](const EdgeConfig& edge) { return resolve_addresses(edge.address); });
 }
 
+ClusterConfig complete_edges(const ClusterConfig& config) {
+  ClusterConfig result = config.edges.empty() ? ClusterAdmin(config).discover_edges() : config;
+  if (result.edges.empty()) {
+    throw AdminError("the configuration has no [[edge]] table, and no reachable logic node knows an edge");
+  }
+  return result;
+}
+
 std::optional<LogicStatus> find_leader(const LogicReplies& replies) {
   std::optional<LogicStatus> leader;
   for (const auto& [status, error, failure] : replies) {
@@ -184,10 +194,10 @@ void add_unlisted_nodes(const LogicStatus& leader, ClusterConfig& config, LogicR
   for (const SiteDescriptor& site : leader.sites) {
     if (!configured_ids.contains(site.id) && (!position || site.position == *position)) {
       config.edges.emplace_back().settings.site = site;
-      edge_replies.push_back(
-          {.error = fmt::format(
-               "{:?} is in the site directory, but has no [[edge]] table: add it, or run `site remove`", site.id),
-           .failure = QueryFailure::unavailable});
+      edge_replies.push_back({.error = fmt::format("{:?} is in the site directory, but has neither a heartbeat nor an "
+                                                   "[[edge]] table: if it is gone, run `site remove`",
+                                                   site.id),
+                              .failure = QueryFailure::unavailable});
     }
   }
 }
@@ -216,23 +226,29 @@ void ClusterAdmin::check_cluster_name(const NodeConfig& node, const std::string&
   }
 }
 
-EdgeStatus ClusterAdmin::query_edge(const EdgeConfig& edge, const Command& command) const {
-  const AdminClient client(edge.admin_address, secret_);
-  EdgeStatus status = client.get_edge_status();
+void ClusterAdmin::check_identity(const EdgeConfig& edge, const EdgeStatus& status) const {
   check_cluster_name(edge, status.cluster_name);
-  if (status.site.id != edge.settings.site.id) {
-    throw AdminError(fmt::format("{} belongs to site_id={}, expected {}", edge.admin_address, status.site.id,
-                                 edge.settings.site.id));
+  if (status.site.id == edge.settings.site.id) {
+    return;
   }
-  if (command) {
-    command(client);
-    status = client.get_edge_status();
+  const std::string text =
+      fmt::format("{} belongs to site_id={}, expected {}", edge.admin_address, status.site.id, edge.settings.site.id);
+  // A successor may have taken the address of an edge that has crashed.
+  if (edge.is_discovered) {
+    throw NodeUnavailableError(text);
   }
+  throw AdminError(text);
+}
+
+EdgeStatus ClusterAdmin::query_edge(const EdgeConfig& edge) const {
+  EdgeStatus status = create_client(edge).get_edge_status();
+  check_identity(edge, status);
   return status;
 }
 
-LogicStatus ClusterAdmin::query_logic_node(const LogicConfig& node) const {
-  LogicStatus status = AdminClient(node.admin_address, secret_).get_logic_status();
+LogicStatus ClusterAdmin::query_logic_node(const LogicConfig& node, bool is_brief) const {
+  const AdminClient client = create_client(node);
+  LogicStatus status = is_brief ? client.get_brief_logic_status() : client.get_logic_status();
   check_cluster_name(node, status.cluster_name);
   if (status.id != node.id) {
     throw AdminError(fmt::format("{} belongs to logic node {}, expected {}", node.admin_address, status.id, node.id));
@@ -240,9 +256,31 @@ LogicStatus ClusterAdmin::query_logic_node(const LogicConfig& node) const {
   return status;
 }
 
+std::vector<NodeReply<TimelineReply>> ClusterAdmin::query_timelines(const TimelineQuery& query) const {
+  return query_in_parallel<TimelineReply>(config_.logic_nodes, [&](const LogicConfig& node) {
+    std::ignore = query_logic_node(node, /*is_brief=*/true);
+    return create_client(node).find_timeline_events(query);
+  });
+}
+
 EdgeReplies ClusterAdmin::query_edges(const Command& command) const {
-  return query_in_parallel<EdgeStatus>(config_.edges,
-                                       [&](const EdgeConfig& edge) { return query_edge(edge, command); });
+  std::vector<std::vector<Address>> servers;
+  for (const auto& [addresses, error, failure] : query_in_parallel<std::vector<Address>>(
+           config_.edges, [](const EdgeConfig& edge) { return resolve_addresses(edge.admin_address); })) {
+    servers.push_back(addresses.value_or(std::vector<Address>{}));
+  }
+  const std::vector<HttpReply> replies = get_concurrently(servers, admin_paths::status, secret_, admin_timeout);
+  // Only the edges that have answered can occupy a thread.
+  return query_in_parallel<EdgeStatus>(config_.edges, [&](const EdgeConfig& edge) {
+    EdgeStatus status = parse_edge_status(edge.admin_address, replies[&edge - config_.edges.data()]);
+    check_identity(edge, status);
+    if (command) {
+      const AdminClient client = create_client(edge);
+      command(client);
+      status = client.get_edge_status();
+    }
+    return status;
+  });
 }
 
 LogicReplies ClusterAdmin::query_logic_nodes(const Command& command) const {
@@ -290,11 +328,43 @@ void ClusterAdmin::complete_replies(LogicReplies& logic_replies, EdgeReplies& ed
   }
 }
 
+ClusterConfig ClusterAdmin::discover_edges(const LogicReplies& replies) const {
+  std::vector<LogicConfig> nodes;
+  SiteList directory;
+  Tick directory_tick = 0;
+  for (std::size_t index = 0; index < replies.size(); ++index) {
+    if (const std::optional<LogicStatus>& status = replies[index].status) {
+      nodes.push_back(config_.logic_nodes[index]);
+      if (status->statistics.applied_tick > directory_tick) {
+        directory_tick = status->statistics.applied_tick;
+        directory = status->sites;
+      }
+    }
+  }
+  Heartbeats heartbeats;
+  // An edge that this misses is still in the directory, so complete_replies() reports it.
+  for (const auto& [reply, error, failure] : query_in_parallel<HeartbeatReply>(
+           nodes, [&](const LogicConfig& node) { return create_client(node).get_heartbeats(); })) {
+    merge_heartbeats(reply.value_or(HeartbeatReply{}), heartbeats);
+  }
+  ClusterConfig config = config_;
+  add_discovered_edges(heartbeats, directory, config);
+  return config;
+}
+
 EdgeReplies ClusterAdmin::query_all_edges(const Command& command) const {
-  LogicReplies logic_replies;
-  EdgeReplies replies = query_edges(command);
-  complete_replies(logic_replies, replies);
-  return replies;
+  for (int round = 1;; ++round) {
+    const ClusterConfig config = discover_edges();
+    const ClusterAdmin admin(config);
+    LogicReplies logic_replies;
+    EdgeReplies replies = admin.query_edges(command);
+    admin.complete_replies(logic_replies, replies);
+    // An edge may have started since the discovery.
+    if (round == discovery_round_count_max ||
+        std::ranges::none_of(replies | std::views::drop(config.edges.size()), is_unavailable)) {
+      return replies;
+    }
+  }
 }
 
 LogicStatus ClusterAdmin::query_leader(Duration timeout) const {

@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "daemon/admin_client.h"
-#include "daemon/cluster_config.h"
+#include "daemon/telemetry/heartbeat.h"
 
 namespace twinrender {
 
@@ -32,6 +32,10 @@ using AddressReplies = std::vector<NodeReply<std::vector<Address>>>;
 /// Resolves the address of each edge, in parallel.
 [[nodiscard]] AddressReplies resolve_edge_addresses(const ClusterConfig& config);
 
+/// Returns config if it has any [[edge]] table, and otherwise with the edges that logic nodes know. Throws AdminError
+/// if there is none.
+[[nodiscard]] ClusterConfig complete_edges(const ClusterConfig& config);
+
 /// A deposed leader may not know it yet, so the highest term counts. A leader whose cluster_id differs from that of
 /// most replies does not count.
 [[nodiscard]] std::optional<LogicStatus> find_leader(const LogicReplies& replies);
@@ -54,11 +58,14 @@ class ClusterAdmin {
   /// config must outlive this object. Throws InputError if the admin secret cannot be read.
   explicit ClusterAdmin(const ClusterConfig& config);
 
-  /// Runs command, if there is one, and returns the status afterwards. Throws AdminError.
-  EdgeStatus query_edge(const EdgeConfig& edge, const Command& command = nullptr) const;
-  /// Throws AdminError.
-  [[nodiscard]] LogicStatus query_logic_node(const LogicConfig& node) const;
-  /// Both query the configuration's nodes in parallel.
+  /// Both throw AdminError.
+  [[nodiscard]] EdgeStatus query_edge(const EdgeConfig& edge) const;
+  [[nodiscard]] LogicStatus query_logic_node(const LogicConfig& node, bool is_brief = false) const;
+  /// It does not check which node answers.
+  [[nodiscard]] AdminClient create_client(const NodeConfig& node) const { return {node.admin_address, secret_}; }
+  /// Returns each logic node's events that match query.
+  [[nodiscard]] std::vector<NodeReply<TimelineReply>> query_timelines(const TimelineQuery& query) const;
+  /// Both query the configuration's nodes in parallel, run command if there is one, and return the status afterwards.
   [[nodiscard]] EdgeReplies query_edges(const Command& command = nullptr) const;
   [[nodiscard]] LogicReplies query_logic_nodes(const Command& command = nullptr) const;
   /// Returns an error for each node that only the leader knows; see add_unlisted_nodes(). Without a leader, it returns
@@ -69,7 +76,11 @@ class ClusterAdmin {
   /// down: the unavailable logic nodes, and the unavailable edges without a lease, which therefore serve nobody. If no
   /// node leads or no edge has answered, the fault may be the caller's, and none is marked.
   void complete_replies(LogicReplies& logic_replies, EdgeReplies& edge_replies) const;
-  /// Returns query_edges() after complete_replies(). A statement about every edge needs it.
+  /// Returns the configuration with the edges that have no table, as their heartbeats describe them. replies are those
+  /// of query_logic_nodes().
+  [[nodiscard]] ClusterConfig discover_edges(const LogicReplies& replies) const;
+  [[nodiscard]] ClusterConfig discover_edges() const { return discover_edges(query_logic_nodes()); }
+  /// Returns query_edges() after discover_edges() and complete_replies(). A statement about every edge needs it.
   [[nodiscard]] EdgeReplies query_all_edges(const Command& command = nullptr) const;
 
   /// Throws AdminError if no reachable node leads within timeout.
@@ -82,6 +93,7 @@ class ClusterAdmin {
 
  private:
   void check_cluster_name(const NodeConfig& node, const std::string& cluster_name) const;
+  void check_identity(const EdgeConfig& edge, const EdgeStatus& status) const;
 
   const ClusterConfig& config_;
   std::string secret_;

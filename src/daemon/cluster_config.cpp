@@ -22,6 +22,7 @@ constexpr std::int64_t first_tick_max = 60'000'000'000;
 static_assert(first_tick_max < tick_max);
 constexpr int default_admin_port_offset = 1000;
 constexpr std::size_t default_feed_node_count = 3;
+constexpr std::string_view edge_defaults_key = "edge_defaults";
 
 template <typename Value, typename Found>
 void assign_if_present(Value& value, const std::optional<Found>& found) {
@@ -30,9 +31,23 @@ void assign_if_present(Value& value, const std::optional<Found>& found) {
   }
 }
 
+toml::table create_table(const EdgeIdentity& edge) {
+  toml::table table{{"site_id", edge.site_id},
+                    {"latitude", edge.position.latitude},
+                    {"longitude", edge.position.longitude},
+                    {"address", edge.address}};
+  if (edge.bind_address) {
+    table.insert("bind_address", *edge.bind_address);
+  }
+  if (edge.admin_address) {
+    table.insert("admin_address", *edge.admin_address);
+  }
+  return table;
+}
+
 class ConfigReader {
  public:
-  ClusterConfig read_config(TomlReader& reader) {
+  ClusterConfig read_config(TomlReader& reader, const std::optional<EdgeIdentity>& own_edge) {
     config_.keys_directory = reader.get_path("keys_directory");
     assign_if_present(config_.name, reader.find_string("cluster_name"));
     if (config_.name.size() > cluster_name_size_max) {
@@ -45,7 +60,19 @@ class ConfigReader {
     if (std::ranges::none_of(config_.logic_nodes, &LogicConfig::is_voter)) {
       reader.throw_error("logic", "there must be at least one [[logic]] table with voter = true");
     }
-    reader.read_tables("edge", [&](TomlReader& table) { config_.edges.push_back(read_edge(table)); });
+    const auto add_edge = [&](TomlReader& table) { config_.edges.push_back(read_edge(table)); };
+    reader.read_tables("edge", add_edge, edge_defaults_key);
+    if (own_edge) {
+      // Edges without a table know nothing of each other, so their ids spread them over the feed nodes.
+      feed_rotation_ = std::hash<std::string>()(own_edge->site_id);
+      reader.read_other_table(create_table(*own_edge), "the edge's flags", add_edge, edge_defaults_key);
+      config_.edges.back().settings.is_ephemeral = true;
+    } else if (config_.edges.empty()) {
+      // Validates the defaults.
+      reader.read_other_table(
+          create_table({.site_id = "edge", .address = "edge:1"}), "[edge_defaults]",
+          [&](TomlReader& table) { std::ignore = read_edge(table); }, edge_defaults_key);
+    }
     return std::move(config_);
   }
 
@@ -113,6 +140,8 @@ class ConfigReader {
     assign_if_present(node.snapshot_interval_entry_count,
                       reader.find_integer("snapshot_interval_entry_count", 1, 1'000'000));
     assign_if_present(node.apply_thread_count, reader.find_integer("apply_thread_count", 0, 256));
+    assign_if_present(node.timeline_retention_s, reader.find_real("timeline_retention_s", 1, 30 * 86'400));
+    assign_if_present(node.timeline_memory_mib, reader.find_integer("timeline_memory_mib", 1, 1 << 20));
     return node;
   }
 
@@ -164,7 +193,7 @@ class ConfigReader {
     const auto listed_ids = reader.find_integers("feed_node_ids");
     if (!listed_ids) {
       for (std::size_t index = 0; index < std::min(nodes.size(), default_feed_node_count); ++index) {
-        ids.push_back(nodes[(config_.edges.size() + index) % nodes.size()].id);
+        ids.push_back(nodes[(feed_rotation_.value_or(config_.edges.size()) % nodes.size() + index) % nodes.size()].id);
       }
       return ids;
     }
@@ -186,6 +215,7 @@ class ConfigReader {
   ClusterConfig config_;
   std::size_t core_count_ = static_cast<std::size_t>(measure_core_count());
   std::set<std::string> unique_values_;
+  std::optional<std::size_t> feed_rotation_;
 };
 
 }  // namespace
@@ -198,9 +228,14 @@ const LogicConfig& ClusterConfig::get_logic_node(NodeId id) const {
   return *node;
 }
 
-const EdgeConfig& ClusterConfig::get_edge(std::string_view site_id) const {
+const EdgeConfig* ClusterConfig::find_edge(std::string_view site_id) const {
   const auto edge = std::ranges::find(edges, site_id, [](const EdgeConfig& each) { return each.settings.site.id; });
-  if (edge == edges.end()) {
+  return edge != edges.end() ? &*edge : nullptr;
+}
+
+const EdgeConfig& ClusterConfig::get_edge(std::string_view site_id) const {
+  const EdgeConfig* edge = find_edge(site_id);
+  if (edge == nullptr) {
     throw InputError(fmt::format("the configuration has no [[edge]] table with site_id={}", site_id));
   }
   return *edge;
@@ -213,9 +248,9 @@ ClusterConfig ClusterConfig::select_site(std::string_view site_id) const {
   return selection;
 }
 
-ClusterConfig load_cluster_config(const std::filesystem::path& path) {
+ClusterConfig load_cluster_config(const std::filesystem::path& path, const std::optional<EdgeIdentity>& own_edge) {
   ClusterConfig config;
-  TomlReader::read_file(path, [&](TomlReader& reader) { config = ConfigReader().read_config(reader); });
+  TomlReader::read_file(path, [&](TomlReader& reader) { config = ConfigReader().read_config(reader, own_edge); });
   return config;
 }
 

@@ -33,6 +33,9 @@ struct LogicConfig : NodeConfig {
   std::size_t apply_thread_count = 0;
   /// Where the node listens for the game's backend. Empty if it does not.
   std::string backend_address;
+  double timeline_retention_s = 3600;
+  /// Holds an hour of the design target on each of three logic nodes. See docs/timeline.md.
+  std::uint64_t timeline_memory_mib = 2048;
 
   [[nodiscard]] Member get_member() const { return {id, address, is_voter}; }
 };
@@ -54,6 +57,8 @@ struct EdgeConfig : NodeConfig {
   double egress_mbit_per_s = 0;
   /// 0 refuses browsers.
   std::size_t max_browser_connections = 1024;
+  /// It comes from the edge's heartbeat, and has only the addresses, the site and the stream's format.
+  bool is_discovered = false;
 };
 
 struct ClusterConfig {
@@ -71,6 +76,7 @@ struct ClusterConfig {
   std::vector<LogicConfig> logic_nodes;
   std::vector<EdgeConfig> edges;
 
+  [[nodiscard]] const EdgeConfig* find_edge(std::string_view site_id) const;
   /// Both throw InputError if there is no such node.
   [[nodiscard]] const LogicConfig& get_logic_node(NodeId id) const;
   [[nodiscard]] const EdgeConfig& get_edge(std::string_view site_id) const;
@@ -78,8 +84,19 @@ struct ClusterConfig {
   [[nodiscard]] ClusterConfig select_site(std::string_view site_id) const;
 };
 
+/// The keys of an [[edge]] table that differ between the edges of a fleet, from flags or the environment.
+struct EdgeIdentity {
+  std::string site_id;
+  GeoPosition position;
+  std::string address;
+  std::optional<std::string> bind_address;
+  std::optional<std::string> admin_address;
+};
+
 /// Resolves relative paths against the file's directory. Throws InputError with the file, line and cause.
-[[nodiscard]] ClusterConfig load_cluster_config(const std::filesystem::path& path);
+/// With own_edge, the result has that edge too.
+[[nodiscard]] ClusterConfig load_cluster_config(const std::filesystem::path& path,
+                                                const std::optional<EdgeIdentity>& own_edge = std::nullopt);
 void write_cluster_config(const ClusterConfig& config, const std::filesystem::path& path);
 
 }  // namespace twinrender

@@ -84,6 +84,12 @@ void EdgeConnections::handle_message(Connection& connection, ByteView message) {
   queue_event(connection_ids_.at(&connection), message);
 }
 
+void EdgeConnections::handle_telemetry(Connection& connection, ByteView message) {
+  if (std::optional<Bytes> reply = callbacks_.handle_telemetry(message)) {
+    connection.send_message_now(*std::move(reply), FrameType::telemetry);
+  }
+}
+
 void EdgeConnections::handle_close(Connection& connection, const std::string& reason) {
   const ConnectionId connection_id = connection_ids_.extract(&connection).mapped();
   connections_.erase(connection_id);

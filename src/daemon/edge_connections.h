@@ -20,6 +20,8 @@ class EdgeConnections final : public MessageSender, private ConnectionHandler {
   struct Callbacks {
     std::function<void(ConnectionId, ByteView)> handle_message;
     std::function<void(ConnectionId)> handle_disconnect;
+    /// Unlike the others, it runs on the connections' thread. It returns the reply, if any.
+    std::function<std::optional<Bytes>(ByteView)> handle_telemetry;
   };
 
   /// node_context must not run after this object's destruction. See set_realtime_priority().
@@ -33,6 +35,7 @@ class EdgeConnections final : public MessageSender, private ConnectionHandler {
   void run_thread(const std::stop_token& stop_token, int realtime_priority);
   void handle_open(Connection& connection) override;
   void handle_message(Connection& connection, ByteView message) override;
+  void handle_telemetry(Connection& connection, ByteView message) override;
   void handle_close(Connection& connection, const std::string& reason) override;
   /// Without message, the event is the connection's end.
   void queue_event(ConnectionId connection_id, std::optional<ByteView> message);

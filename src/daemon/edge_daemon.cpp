@@ -16,6 +16,7 @@
 #include "daemon/own_address.h"
 #include "daemon/process_resources.h"
 #include "daemon/status_json.h"
+#include "daemon/telemetry/heartbeat.h"
 #include "daemon/worker_loop.h"
 #include "gateway/gateway_thread.h"
 #include "protocol/errors.h"
@@ -30,13 +31,15 @@ namespace {
 using Clock = std::chrono::steady_clock;
 using nlohmann::json;
 
-constexpr Duration report_interval = 500ms;
+constexpr Duration report_interval = heartbeat_interval;
 /// Below the lease, after which the key commands skip an edge.
 constexpr Duration key_reload_downtime_min = 3 * report_interval;
 /// The huge pages hold the replica and about two thirds of max_sessions at the reference profile.
 constexpr std::size_t replica_heap_size = 4U << 20U;
 constexpr std::size_t heap_size_per_session = 60U << 10U;
 constexpr std::size_t reserved_heap_size_max = 48U << 20U;
+/// Without a quorum the edge exits anyway, and the log later withdraws its site.
+constexpr Duration deregistration_timeout = 1s;
 constexpr Duration heap_reservation_timeout = 200ms;
 
 template <typename Unit>
@@ -50,6 +53,7 @@ EdgeSettings make_settings(const ClusterConfig& cluster, const EdgeConfig& confi
   settings.token_keys = load_token_keys(cluster.keys_directory);
   settings.feed_node_count = config.feed_node_ids.size();
   settings.preferred_feed_index = 0;
+  settings.is_report_storage_confirmed = true;
   settings.cluster_id = cluster.cluster_id;
   settings.feed_node_ids = config.feed_node_ids;
   for (const LogicConfig& node : cluster.logic_nodes) {
@@ -151,24 +155,51 @@ class EdgeDaemon {
     if (const std::optional<std::string> failure = node_.get_renderer_start_failure()) {
       throw std::runtime_error(describe_start_failure(settings_, *failure));
     }
+    upload_reports(now, std::nullopt);
+    continue_exit(now);
     if (now >= report_time_) {
       send_report(now);
-      log_condition_changes(get_status().conditions, logged_conditions_, log_);
       reload_keys_after_downtime(now);
     }
-    if (stop_deadline_ && (now >= *stop_deadline_ || node_.get_statistics().instance_count == 0)) {
+  }
+
+  /// Once the drain of a SIGTERM has ended, leaves the directory and stops.
+  void continue_exit(TimePoint now) {
+    if (stop_deadline_ && !deregistration_deadline_ &&
+        (now >= *stop_deadline_ || node_.get_statistics().instance_count == 0)) {
+      deregistration_deadline_ = now + deregistration_timeout;
+      node_.start_deregistration();
+    }
+    if (deregistration_deadline_ &&
+        (now >= *deregistration_deadline_ || node_.get_site_registration().ownership != SiteOwnership::owned)) {
       stop_source_.request_stop();
+    }
+  }
+
+  void upload_reports(TimePoint now, std::optional<EdgeHeartbeat> heartbeat) {
+    std::vector<ReceivedReports> reports = node_.take_received_reports();
+    for (const ReceivedReports& received : reports) {
+      std::ranges::copy(received.get_new_events(), std::back_inserter(unrecorded_events_));
+    }
+    if (heartbeat || !reports.empty()) {
+      feed_network_.get_uploader().send_upload(now, std::chrono::system_clock::now().time_since_epoch(),
+                                               std::move(reports), std::move(heartbeat));
     }
   }
 
   void send_report(TimePoint now) {
     report_time_ = now + report_interval;
-    EdgeReport report{get_unix_time<std::chrono::microseconds>(),
-                      node_.take_load_sample(now),
-                      node_.get_statistics().is_ready,
-                      node_.take_reported_attempts(),
-                      node_.take_renderer_failures(),
-                      node_.take_reported_freezes()};
+    const SiteLoadSample load = node_.take_load_sample(now);
+    EdgeStatus status = get_status();
+    status.utilization = load.utilization;
+    EdgeHeartbeat heartbeat = create_heartbeat(config_, status);
+    heartbeat.is_leaving = deregistration_deadline_.has_value();
+    upload_reports(now, std::move(heartbeat));
+    if (!deregistration_deadline_) {
+      log_condition_changes(std::move(status.conditions), logged_conditions_, log_);
+    }
+    EdgeReport report{get_unix_time<std::chrono::microseconds>(), load, status.statistics.is_ready,
+                      std::exchange(unrecorded_events_, {}), node_.take_renderer_failures()};
     load_log_tasks_.post_task(
         [this, unix_us = report.unix_us, load = report.load] { recorder_.write_load_row(unix_us, load); });
     report_tasks_.post_task([this, report = std::move(report)] {
@@ -205,6 +236,9 @@ class EdgeDaemon {
 
   /// Cancelling the drain of a SIGTERM also cancels the exit.
   void cancel_drain() {
+    if (deregistration_deadline_) {
+      throw InputError("the drain has ended, and the edge exits");
+    }
     node_.cancel_drain();
     stop_deadline_.reset();
     signals_.cancel_exit();
@@ -321,9 +355,11 @@ class EdgeDaemon {
   SystemRandom random_;
   EdgeNode node_;
   TimePoint report_time_;
+  std::vector<SessionEvent> unrecorded_events_;
   TimePoint ready_time_ = distant_past;  ///< Of the last report at which the edge was ready.
   NodeConditions logged_conditions_;
   std::optional<TimePoint> stop_deadline_;
+  std::optional<TimePoint> deregistration_deadline_;
   std::stop_source stop_source_;
   AdminServer admin_server_;
 };

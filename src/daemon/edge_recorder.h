@@ -1,9 +1,8 @@
 #pragma once
 
-#include <deque>
+#include <atomic>
 #include <filesystem>
 #include <fstream>
-#include <mutex>
 
 #include "daemon/event_log.h"
 #include "daemon/metrics.h"
@@ -15,9 +14,8 @@ struct EdgeReport {
   std::int64_t unix_us = 0;
   SiteLoadSample load;
   bool is_ready = false;
-  std::vector<ReportedAttempt> attempts;
+  std::vector<SessionEvent> events;
   std::vector<RendererFailure> renderer_failures;
-  std::vector<Freeze> freezes;
 };
 
 /// Turns an edge's reports into log lines, metrics and the load log, away from the render threads.
@@ -29,17 +27,17 @@ class EdgeRecorder {
   /// It may block. It and record_report() may run on one thread each.
   void write_load_row(std::int64_t unix_us, const SiteLoadSample& load);
   void record_report(const EdgeReport& report, EventLog& log);
-  /// Thread-safe. Sets utilization, and everything that clients have reported.
+  /// Thread-safe. Sets utilization, and the counts of what clients have reported.
   void complete_status(EdgeStatus& status) const;
   [[nodiscard]] const EdgeMetrics& get_metrics() const { return metrics_; }
 
  private:
+  void record_event(const SessionEvent& event, EventLog& log);
+
   std::ofstream load_log_;
   bool is_ready_ = false;
   EdgeMetrics metrics_;
-  mutable std::mutex mutex_;
-  double utilization_ = 0;
-  std::deque<ReportedAttempt> recent_attempts_;
+  std::atomic<double> utilization_ = 0;
 };
 
 }  // namespace twinrender

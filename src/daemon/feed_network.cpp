@@ -7,6 +7,8 @@ using Clock = std::chrono::steady_clock;
 void FeedNetwork::connect_to_feed_nodes(const ClusterConfig& cluster, const EdgeConfig& config, FeedClient& receiver) {
   receiver_ = &receiver;
   slots_.resize(config.feed_node_ids.size() + spare_feed_node_count);
+  uploader_ =
+      std::make_unique<TelemetryUploader>(slots_.size(), std::bind_front(&FeedNetwork::try_send_telemetry, this));
   for (ConnectionId index = 0; index < config.feed_node_ids.size(); ++index) {
     const LogicConfig& node = cluster.get_logic_node(config.feed_node_ids[index]);
     set_target(index, FeedNode{node.id, node.address});
@@ -36,6 +38,7 @@ void FeedNetwork::set_target(ConnectionId connection_id, const std::optional<Fee
       .handle_open =
           [this, connection_id](Connection& connection) {
             log_.log_event("feed_node_connected", {{"node_id", connection.get_peer_node_id()}});
+            uploader_->handle_connect(connection_id);
             receiver_->handle_connect(Clock::now(), connection_id);
           },
       .handle_message = [this, connection_id](ByteView message) { handle_message(connection_id, message); },
@@ -44,7 +47,9 @@ void FeedNetwork::set_target(ConnectionId connection_id, const std::optional<Fee
           [this, node = *target](const std::string& reason) {
             log_.log_event("feed_node_unreachable",
                            {{"node_id", node.id}, {"address", node.address}, {"cause", reason}});
-          }};
+          },
+      .handle_telemetry = [this,
+                           connection_id](ByteView message) { uploader_->handle_message(connection_id, message); }};
   slot.dialer = std::make_shared<Dialer>(local_node_, target->id, target->address, std::move(callbacks));
   slot.dialer->start();
 }
@@ -58,9 +63,22 @@ void FeedNetwork::handle_message(ConnectionId connection_id, ByteView message) {
   }
 }
 
-void FeedNetwork::send_message(ConnectionId connection_id, Bytes message) {
+Connection* FeedNetwork::find_connection(ConnectionId connection_id) const {
   const std::shared_ptr<Dialer>& dialer = slots_.at(connection_id).dialer;
-  if (Connection* connection = dialer ? dialer->find_connection() : nullptr) {
+  return dialer ? dialer->find_connection() : nullptr;
+}
+
+bool FeedNetwork::try_send_telemetry(ConnectionId connection_id, const Bytes& message) {
+  Connection* connection = find_connection(connection_id);
+  if (connection == nullptr || list_foreign_nodes().contains(connection->get_peer_node_id())) {
+    return false;
+  }
+  connection->send_message_now(message, FrameType::telemetry);
+  return true;
+}
+
+void FeedNetwork::send_message(ConnectionId connection_id, Bytes message) {
+  if (Connection* connection = find_connection(connection_id)) {
     // The event loop's next turn is a whole poll interval away.
     connection->send_message_now(std::move(message));
   }

@@ -2,6 +2,7 @@
 
 #include "daemon/cluster_config.h"
 #include "daemon/event_log.h"
+#include "daemon/telemetry/telemetry_uploader.h"
 #include "edge/replica/feed_client.h"
 #include "runtime/tls/dialer.h"
 
@@ -18,6 +19,8 @@ class FeedNetwork final : public MessageSender {
   void follow_spare_targets();
   void send_message(ConnectionId connection_id, Bytes message) override;
 
+  /// Requires connect_to_feed_nodes().
+  [[nodiscard]] TelemetryUploader& get_uploader() { return *uploader_; }
   [[nodiscard]] std::vector<NodeId> get_connected_node_ids() const;
   /// Returns the cluster of each current target that serves another cluster than the edge's.
   [[nodiscard]] std::map<NodeId, ClusterId> list_foreign_nodes() const;
@@ -29,12 +32,15 @@ class FeedNetwork final : public MessageSender {
   };
 
   void handle_message(ConnectionId connection_id, ByteView message);
+  [[nodiscard]] Connection* find_connection(ConnectionId connection_id) const;
+  bool try_send_telemetry(ConnectionId connection_id, const Bytes& message);
   void set_target(ConnectionId connection_id, const std::optional<FeedNode>& target);
 
   LocalNode& local_node_;
   EventLog& log_;
   FeedClient* receiver_ = nullptr;
   std::vector<Slot> slots_;
+  std::unique_ptr<TelemetryUploader> uploader_;
   std::uint64_t logged_failover_count_ = 0;
 };
 

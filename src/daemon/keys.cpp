@@ -232,8 +232,12 @@ std::string compute_fingerprint(const TokenKey& key) {
   return format_secret(derive_key(key.secret, "twinrender fingerprint")).substr(0, fingerprint_digit_count);
 }
 
+fs::path get_admin_secret_path(const fs::path& keys_directory) {
+  return keys_directory / admin_secret_name;
+}
+
 std::string load_admin_secret(const fs::path& keys_directory) {
-  return load_secret(keys_directory / admin_secret_name, "twinrender keys generate");
+  return load_secret(get_admin_secret_path(keys_directory), "twinrender keys generate");
 }
 
 std::string load_backend_secret(const fs::path& keys_directory) {

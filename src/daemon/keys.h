@@ -21,6 +21,7 @@ void renew_certificate_files(const std::filesystem::path& keys_directory,
 [[nodiscard]] std::vector<TokenKey> load_token_keys(const std::filesystem::path& keys_directory);
 /// Returns 16 hexadecimal digits that identify key.secret, and reveal neither it nor a key derived from it.
 [[nodiscard]] std::string compute_fingerprint(const TokenKey& key);
+[[nodiscard]] std::filesystem::path get_admin_secret_path(const std::filesystem::path& keys_directory);
 [[nodiscard]] std::string load_admin_secret(const std::filesystem::path& keys_directory);
 [[nodiscard]] std::string load_backend_secret(const std::filesystem::path& keys_directory);
 /// role is logic_role or edge_role.

@@ -189,7 +189,7 @@ void EdgeMetrics::record_attempt(const AttemptSummary& summary) {
   if (summary.kind != AttemptKind::handover) {
     return;
   }
-  if (is_completed || summary.outcome == AttemptOutcome::cancelled) {
+  if (has_handover_freeze(summary)) {
     handover_freeze_.Observe(to_nonnegative_seconds(summary.freeze));
   }
   if (summary.first_frame_after) {
@@ -216,6 +216,13 @@ std::string EdgeMetrics::format_metrics(const EdgeStatus& status) const {
       {{"ready", status.is_ready(), "Whether the node is ready."},
        {"cpu_seconds_total", status.cpu_seconds, "User and system CPU time."},
        {"certificate_expiry_timestamp_seconds", status.certificate_expiry_unix_s, certificate_expiry_help},
+       {"edge_browser_connections", status.gateway.connection_count, "Open data channels."},
+       {"edge_browser_opened_connections_total", status.gateway.opened_count, "Data channels opened."},
+       {"edge_browser_refusals_total", status.gateway.refused_count,
+        "Connectivity checks and paths that a limit refused."},
+       {"edge_browser_rejected_datagrams_total", status.gateway.rejected_datagram_count,
+        "Malformed or forged STUN, DTLS and SCTP."},
+       {"edge_browser_sent_bytes_total", status.gateway.sent_byte_count, "Bytes sent to browsers."},
        {"edge_draining", statistics.is_draining, "Whether the edge drains."},
        {"edge_migrations_paused", statistics.are_migrations_paused, "Whether the edge refuses optional handovers."},
        {"edge_utilization_ratio", status.utilization, "Busy share of the workers."},

@@ -50,11 +50,13 @@ struct LogicStatus {
   CommitLatency commit_latency;
   std::vector<Member> members;
   SiteList sites;
-  /// Of the edges that have renewed their lease within 2 s. No other edge has a working connection to the log.
+  /// Of the edges that have renewed their lease within 2 s, ascending. No other edge has a working connection to the
+  /// log.
   std::vector<std::string> leased_site_ids;
   /// The sessions whose edge has lost its lease, and that have not recovered. The edge of a device that is
   /// switched off ends its instance, so that session does not count.
   std::uint64_t orphaned_session_count = 0;
+  std::uint64_t timeline_memory_bytes = 0;
 };
 
 /// The upper bounds of the freeze histograms. One more bucket holds the longer freezes.
@@ -90,8 +92,6 @@ struct EdgeStatus {
   /// For each token key, the token that expires last of those that clients have presented. An expired one remains
   /// only while a stream uses its key.
   std::vector<SessionToken> last_expiring_tokens;
-  /// Oldest first.
-  std::vector<ReportedAttempt> recent_attempts;
   /// The completed and cancelled handovers that clients have reported, by bucket.
   FreezeCounts handover_freeze_counts{};
   NamedCounts missed_refresh_counts;  ///< By FreezeCause.

@@ -27,12 +27,6 @@ struct nlohmann::adl_serializer<std::optional<Value>> {
 namespace twinrender {
 namespace {
 
-/// "unknown" becomes a value outside names.
-template <typename Enum, std::size_t count>
-Enum parse_enum(const std::array<std::string_view, count>& names, const nlohmann::json& json) {
-  return static_cast<Enum>(std::ranges::find(names, json.get<std::string>()) - names.begin());
-}
-
 template <typename Value>
 constexpr bool holds_integers = std::integral<Value> || requires {
   requires std::integral<typename Value::value_type>;
@@ -52,11 +46,6 @@ void read_field(const nlohmann::json& object, const char* key, Value& value) {
     }
     field->get_to(value);
   }
-}
-
-/// JSON writes a score that is not finite as null.
-float parse_score(const nlohmann::json& json) {
-  return json.get<std::optional<float>>().value_or(std::numeric_limits<float>::quiet_NaN());
 }
 
 }  // namespace
@@ -80,20 +69,8 @@ void to_json(nlohmann::json& json, const GateFailure& failure) {
           {"height", region.height}};
 }
 
-void from_json(const nlohmann::json& json, GateFailure& failure) {
-  failure.limit = parse_enum<GateLimit>(gate_limit_names, json.at("limit"));
-  failure.threshold = parse_score(json.at("threshold"));
-  failure.value = parse_score(json.at("value"));
-  read_field(json, "left", failure.region.left);
-  read_field(json, "top", failure.region.top);
-  read_field(json, "width", failure.region.width);
-  read_field(json, "height", failure.region.height);
-}
-
-void to_json(nlohmann::json& json, const ReportedAttempt& attempt) {
-  const AttemptSummary& summary = attempt.summary;
-  json = {{"session_id", attempt.session_id},
-          {"kind", get_name(summary.kind)},
+void to_json(nlohmann::json& json, const AttemptSummary& summary) {
+  json = {{"kind", get_name(summary.kind)},
           {"outcome", get_name(summary.outcome)},
           {"reason", get_name(summary.reason)},
           {"epoch", summary.epoch},
@@ -112,34 +89,6 @@ void to_json(nlohmann::json& json, const ReportedAttempt& attempt) {
           {"gate_failure", summary.gate_failure},
           {"freeze", summary.freeze},
           {"divergent_tick", summary.divergent_tick}};
-  if (attempt.unix_us != 0) {
-    json["unix_us"] = attempt.unix_us;
-  }
-}
-
-void from_json(const nlohmann::json& json, ReportedAttempt& attempt) {
-  AttemptSummary& summary = attempt.summary;
-  read_field(json, "session_id", attempt.session_id);
-  summary.kind = parse_enum<AttemptKind>(attempt_kind_names, json.at("kind"));
-  summary.outcome = parse_enum<AttemptOutcome>(attempt_outcome_names, json.at("outcome"));
-  summary.reason = parse_enum<AttemptReason>(attempt_reason_names, json.at("reason"));
-  read_field(json, "unix_us", attempt.unix_us);
-  read_field(json, "epoch", summary.epoch);
-  read_field(json, "source_site_id", summary.source_site_id);
-  read_field(json, "destination_site_id", summary.destination_site_id);
-  read_field(json, "admitted_after", summary.admitted_after);
-  read_field(json, "first_frame_after", summary.first_frame_after);
-  read_field(json, "switched_after", summary.switched_after);
-  read_field(json, "ended_after", summary.ended_after);
-  read_field(json, "matched_frame_count", summary.matched_frame_count);
-  read_field(json, "extra_frame_count", summary.extra_frame_count);
-  summary.window_ssim_min = parse_score(json.at("window_ssim_min"));
-  summary.mean_luma_difference = parse_score(json.at("mean_luma_difference"));
-  read_field(json, "flicker", summary.flicker);
-  read_field(json, "frame_flicker", summary.frame_flicker);
-  read_field(json, "gate_failure", summary.gate_failure);
-  read_field(json, "freeze", summary.freeze);
-  read_field(json, "divergent_tick", summary.divergent_tick);
 }
 
 // Like NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT, but not inline. A missing key keeps its default, so that
@@ -180,7 +129,7 @@ TWINRENDER_DEFINE_JSON(LogicStatistics, applied_tick, session_count, instance_co
                        backend_command_count, event_count, refused_event_count, outbox_fill_ratio)
 TWINRENDER_DEFINE_JSON(LogicStatus, id, cluster_name, role, is_ready, cpu_seconds, certificate_expiry_unix_s,
                        conditions, consensus, diagnostics, replica, statistics, commit_latency, members, sites,
-                       leased_site_ids, orphaned_session_count)
+                       leased_site_ids, orphaned_session_count, timeline_memory_bytes)
 TWINRENDER_DEFINE_JSON(FeedStatistics, received_byte_count, snapshot_count, failover_count, malformed_message_count)
 TWINRENDER_DEFINE_JSON(ContentVersions, min, max)
 TWINRENDER_DEFINE_JSON(EdgeStatistics, state_tick, feed_lag, content_version, content_versions, is_ready, is_draining,
@@ -195,9 +144,8 @@ TWINRENDER_DEFINE_JSON(SessionToken, key_id, session_id, expiry_unix_s)
 TWINRENDER_DEFINE_JSON(RetiredTokenKey, id, token_expiry_max_unix_s)
 TWINRENDER_DEFINE_JSON(EdgeStatus, site, cluster_name, cluster_id, cpu_seconds, certificate_expiry_unix_s, utilization,
                        conditions, statistics, dropped_datagram_count, connected_feed_node_ids, token_key_ids,
-                       retired_token_keys, token_key_fingerprints, last_expiring_tokens, recent_attempts,
-                       handover_freeze_counts, missed_refresh_counts, recovery_counts, configured_address,
-                       stream_format)
+                       retired_token_keys, token_key_fingerprints, last_expiring_tokens, handover_freeze_counts,
+                       missed_refresh_counts, recovery_counts, configured_address, stream_format)
 
 std::string format_json(const nlohmann::json& json) {
   return json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);

@@ -14,8 +14,7 @@ void from_json(const nlohmann::json& json, EdgeStatus& status);
 void to_json(nlohmann::json& json, const NodeCondition& condition);
 void to_json(nlohmann::json& json, const Member& member);
 void from_json(const nlohmann::json& json, Member& member);
-void to_json(nlohmann::json& json, const ReportedAttempt& attempt);
-void from_json(const nlohmann::json& json, ReportedAttempt& attempt);
+void to_json(nlohmann::json& json, const AttemptSummary& summary);
 
 /// Returns one line. Text from clients that is not UTF-8 gets replacement characters.
 [[nodiscard]] std::string format_json(const nlohmann::json& json);

@@ -4,6 +4,7 @@
 #include <httplib.h>
 
 #include "daemon/status_json.h"
+#include "daemon/telemetry/timeline.h"
 #include "dashboard/dashboard_requests.h"
 #include "runtime/address_text.h"
 #include "web/page.h"
@@ -46,6 +47,10 @@ void Dashboard::add_routes(httplib::Server& server) {
                       const Request&, Response& response) { response.set_content(page, "text/html; charset=utf-8"); });
   server.Get("/api/cluster", [this](const Request&, Response& response) {
     response.set_content(monitor_.get_snapshot()->view_json, json_type);
+  });
+  server.Get("/api/timeline", [this](const Request& request, Response& response) {
+    const TimelineQuery query = parse_timeline_query({request.params.begin(), request.params.end()});
+    response.set_content(format_json(fetch_timeline(*monitor_.get_snapshot()->config, query)), json_type);
   });
   if (!player_) {
     return;

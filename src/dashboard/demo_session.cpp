@@ -17,7 +17,7 @@ constexpr Duration credential_renewal_interval = 2s;
 constexpr std::int64_t token_lifetime_s = 3600;
 
 SessionCredentials create_credentials(const ClusterSnapshot& cluster, SessionId session_id) {
-  return issue_credentials(load_token_keys(cluster.keys_directory).front(), session_id,
+  return issue_credentials(load_token_keys(cluster.config->keys_directory).front(), session_id,
                            std::time(nullptr) + token_lifetime_s);
 }
 

@@ -1,61 +1,72 @@
 #pragma once
 
-#include <absl/cleanup/cleanup.h>
-
+#include <asio/post.hpp>
+#include <asio/thread_pool.hpp>
 #include <future>
 #include <map>
-#include <semaphore>
 
 #include "daemon/cluster_admin.h"
 
 namespace twinrender {
 
-/// Queries nodes in parallel, so that a node that does not answer delays no other node's reply.
+/// Queries nodes in turn, with a fixed number of threads and at a bounded rate. Nodes whose last query failed have
+/// their own threads, since they hold one until the timeout.
 template <typename Status>
 class StatusPoller {
  public:
-  /// Starts query, unless the previous one of node_key is still running. query may throw std::runtime_error.
+  static constexpr std::size_t thread_count = 16;
+  /// Each of the two pools then starts at most 256 queries per second.
+  static constexpr Duration query_interval_min = Duration(1s) * thread_count / 256;
+
+  /// Queues query, unless the previous one of node_key has not ended. query may throw std::runtime_error.
   void start_query(const std::string& node_key, std::function<Status()> query) {
     Node& node = nodes_[node_key];
+    node.is_used = true;
     if (node.pending_status.valid()) {
       return;
     }
-    std::counting_semaphore<>& slots = node.reply && !node.reply->status ? failed_node_slots_ : other_node_slots_;
-    try {
-      node.pending_status = std::async(std::launch::async, [&slots, query = std::move(query)] {
-        slots.acquire();
-        const absl::Cleanup release_slot = [&] { slots.release(); };
-        return query();
-      });
-    } catch (const std::system_error& error) {
-      node.reply = {.error = std::string("the dashboard cannot start a thread: ") + error.what()};
-    }
+    std::packaged_task<Status()> task(std::move(query));
+    node.pending_status = task.get_future();
+    asio::post(node.has_failed ? failed_node_threads_ : other_node_threads_, [task = std::move(task)]() mutable {
+      const TimePoint end_time = std::chrono::steady_clock::now() + query_interval_min;
+      task();
+      std::this_thread::sleep_until(end_time);
+    });
   }
 
-  /// Returns the reply of the node's last query that ends by deadline. It awaits a node's first query in any case.
-  [[nodiscard]] NodeReply<Status> get_reply(const std::string& node_key, TimePoint deadline) {
+  /// Returns the reply of the node's last query that ends by deadline. It is valid until the next call for that node.
+  [[nodiscard]] const NodeReply<Status>& get_reply(const std::string& node_key, TimePoint deadline) {
     Node& node = nodes_.at(node_key);
-    if (node.pending_status.valid() &&
-        (!node.reply || node.pending_status.wait_until(deadline) == std::future_status::ready)) {
+    if (node.pending_status.valid() && node.pending_status.wait_until(deadline) == std::future_status::ready) {
       try {
         node.reply = {.status = node.pending_status.get()};
       } catch (const std::runtime_error& error) {
         node.reply = {.error = error.what()};
       }
+      node.has_failed = !node.reply.status;
     }
-    return node.reply.value_or(NodeReply<Status>{});
+    return node.reply;
+  }
+
+  /// Forgets the nodes that start_query() has not named since the last call.
+  void remove_unused_nodes() {
+    std::erase_if(nodes_, [](const auto& entry) { return !entry.second.is_used; });
+    for (auto& [node_key, node] : nodes_) {
+      node.is_used = false;
+    }
   }
 
  private:
   struct Node {
     std::future<Status> pending_status;
-    std::optional<NodeReply<Status>> reply;
+    NodeReply<Status> reply{.error = "no reply yet"};
+    bool has_failed = false;
+    bool is_used = false;
   };
 
-  /// They limit the descriptors. Nodes whose last query failed have their own, since they hold one until the timeout.
-  std::counting_semaphore<> failed_node_slots_{parallel_query_count_max};
-  std::counting_semaphore<> other_node_slots_{parallel_query_count_max};
   std::map<std::string, Node> nodes_;
+  asio::thread_pool failed_node_threads_{thread_count};
+  asio::thread_pool other_node_threads_{thread_count};
 };
 
 }  // namespace twinrender

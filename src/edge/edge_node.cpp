@@ -38,7 +38,7 @@ EdgeNode::EdgeNode(TimePoint now, EdgeSettings settings, const Game& game,
           {boot_id_, settings_.feed_node_count, settings_.preferred_feed_index, settings_.defect == hidden_state_defect,
            settings_.feed_node_ids, settings_.logic_nodes, settings_.cluster_id, settings_.site.position},
           game.get_profile(), feed_sender),
-      registrar_(settings_.site, boot_id_, get_content_versions(game.get_profile())),
+      registrar_(settings_.site, boot_id_, get_content_versions(game.get_profile()), settings_.is_ephemeral),
       stalls_(settings_.site.position, boot_id_, settings_.poll_interval),
       lag_monitor_(feed_, view_),
       table_(feed_, settings_.worker_count),
@@ -93,8 +93,10 @@ void EdgeNode::poll(TimePoint now, std::int64_t now_unix_s) {
   }
   feed_.poll(now);
   if (has_new_state || is_maintenance_due) {
-    for (const Freeze& freeze : handshake_server_.get_restore_freezes().take_ended_freezes(now, table_)) {
-      exchange_.reported_freezes.push(freeze);
+    for (SessionEvent& freeze : handshake_server_.get_restore_freezes().take_ended_freezes(now, table_)) {
+      const SessionView* session = view_.find_session(freeze.session_id);
+      freeze.account_id = session != nullptr ? session->account_id : 0;
+      exchange_.received_reports.push({{std::move(freeze)}});
     }
     view_.clock = feed_.get_clock();
     view_.feed_delay = feed_.get_typical_delay();

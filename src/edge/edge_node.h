@@ -66,6 +66,8 @@ class EdgeNode {
     return handshake_server_.get_last_expiring_tokens();
   }
 
+  /// Leaves the directory for good. The registration's ownership then becomes removed.
+  void start_deregistration() { registrar_.start_deregistration(); }
   [[nodiscard]] const SiteRegistration& get_site_registration() const { return registrar_.get_registration(); }
   /// See RendererPool::get_start_failure().
   [[nodiscard]] std::optional<std::string> get_renderer_start_failure() const {
@@ -75,9 +77,8 @@ class EdgeNode {
   [[nodiscard]] EdgeStatistics get_statistics() const;
   /// Returns the load since the last call. A call within 100 ms of the last repeats its utilization.
   [[nodiscard]] SiteLoadSample take_load_sample(TimePoint now);
-  /// Returns the attempts that clients reported since the last call. It retains a bounded number.
-  [[nodiscard]] std::vector<ReportedAttempt> take_reported_attempts() { return exchange_.reported_attempts.take_all(); }
-  [[nodiscard]] std::vector<Freeze> take_reported_freezes() { return exchange_.reported_freezes.take_all(); }
+  /// Returns the attempts and freezes that clients reported since the last call. It retains a bounded number.
+  [[nodiscard]] std::vector<ReceivedReports> take_received_reports() { return exchange_.received_reports.take_all(); }
   /// Returns the first few failures since the last call.
   [[nodiscard]] std::vector<RendererFailure> take_renderer_failures() { return exchange_.renderer_failures.take_all(); }
   [[nodiscard]] BootId get_boot_id() const { return boot_id_; }

@@ -21,6 +21,8 @@ struct LeaseDurations {
 
 struct EdgeSettings {
   SiteDescriptor site;
+  /// See RegisterSiteCommand.
+  bool is_ephemeral = false;
   /// Caps sessions plus twins.
   std::uint32_t max_sessions = 1000;
   std::size_t worker_count = 1;
@@ -54,6 +56,9 @@ struct EdgeSettings {
   /// A RendererSettings::defect, or "hidden_state" to corrupt the replica outside the view. For tests of the gate.
   std::string defect;
   LeaseDurations lease_durations;
+  /// The host calls ReceivedReports::confirm_storage(). One without a timeline leaves it false, and the receipt
+  /// confirms.
+  bool is_report_storage_confirmed = false;
   /// The RendererPool keeps up to this many renderers ready, half of them for recoveries.
   std::uint32_t spare_renderer_count = 48;
 

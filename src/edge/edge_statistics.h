@@ -60,10 +60,4 @@ struct RendererFailure {
   std::string message;
 };
 
-struct ReportedAttempt {
-  SessionId session_id = 0;
-  AttemptSummary summary;
-  std::int64_t unix_us = 0;  ///< When the host recorded it, or 0 before that.
-};
-
 }  // namespace twinrender

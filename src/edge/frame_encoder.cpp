@@ -70,6 +70,7 @@ MutableByteView FrameEncoder::encode_payload(TimePoint now, FrameHeader header, 
   header.previous_tick = encoded.link.previous_tick;
   header.reference_tick = encoded.link.reference_tick;
   header.slot_index = encoded.link.slot_index;
+  cue_sender_.exchange_cues(header);
 
   Bytes& prefix = context_.plaintext;
   prefix.clear();

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "edge/cue_sender.h"
 #include "edge/renderers/rendered_frame.h"
 #include "edge/worker_context.h"
 #include "protocol/prefetch.h"
@@ -22,7 +23,10 @@ class FrameEncoder {
   void handle_update(const StreamUpdate& update);
   /// For the encoder of second renderings, which takes its other settings from first_encoder.
   void handle_second_request(const SecondRequest& request, const FrameEncoder& first_encoder);
-  void handle_feedback(const DecoderFeedback& feedback) { encoder_->handle_feedback(feedback); }
+  void handle_feedback(const DecoderFeedback& feedback) {
+    encoder_->handle_feedback(feedback);
+    cue_sender_.record_decoded_tick(feedback.decoded_tick);
+  }
 
   /// Returns what the renderer must supply for the frame of tick.
   [[nodiscard]] FrameNeeds get_frame_needs(Tick tick) const;
@@ -45,6 +49,7 @@ class FrameEncoder {
   bool is_loss_expected_ = false;
   bool should_send_checksum_ = false;
   bool has_client_surfaces_ = false;
+  CueSender cue_sender_;
 };
 
 }  // namespace twinrender

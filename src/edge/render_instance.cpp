@@ -11,11 +11,6 @@ namespace {
 /// As long as the client waits before it tells the application that frames have stopped.
 constexpr Duration stall_timeout = 1s;
 constexpr Duration site_update_interval = 500ms;
-/// Each attempt report becomes a log line, so a client may send one per interval after an initial burst.
-constexpr Duration report_interval = 250ms;
-constexpr int report_burst_count = 16;
-/// A client with a working network has a picture within this time of a site's return, even in a crowd.
-constexpr Duration resumption_time_max = 5s;
 /// Only the StreamEnd carries a rejection or a failure, so each end check repeats it until the client's release.
 constexpr int end_message_count_max = 10;
 
@@ -91,8 +86,9 @@ bool RenderInstance::handle_message(TimePoint now, UplinkMessage& message) {
                  [&](const ResendRequest& resend) { is_valid = handle_resend(now, resend); },
                  [&](const StreamRelease& release) { handle_release(release); },
                  [&](const PathChallenge& challenge) { downlink_.handle_challenge(challenge); },
-                 [&](AttemptSummary& summary) { report_attempt(now, std::move(summary)); },
-                 [&](const Freeze& freeze) { report_freeze(now, freeze); },
+                 [&](SessionReports& reports) {
+                   report_receiver_.handle_reports(now, std::move(reports), echo_offset_, *record_, context_);
+                 },
                  [&](const FrameFeedback& feedback) { pipeline_.handle_feedback(feedback); },
                  [&](const SecondRequest& request) { pipeline_.handle_second_request(now, request); },
              },
@@ -176,32 +172,6 @@ void RenderInstance::handle_release(const StreamRelease& release) {
   record_->mark_ended();
 }
 
-void RenderInstance::report_freeze(TimePoint now, Freeze freeze) {
-  // A client that no site answers cannot tell their failure from that of its network.
-  if (freeze.cause == FreezeCause::network &&
-      now - context_.view->outage_end_time < std::min(freeze.missed_refresh_count * tick_period, resumption_time_max)) {
-    freeze.cause = FreezeCause::edge_failed;
-  }
-  freeze_end_time_ = std::clamp(freeze_end_time_, now - reported_freeze_max, now);
-  freeze.missed_refresh_count =
-      std::min<std::int64_t>(freeze.missed_refresh_count, count_ticks(now - freeze_end_time_));
-  freeze_end_time_ += freeze.missed_refresh_count * tick_period;
-  if (freeze.missed_refresh_count > 0) {
-    context_.exchange.reported_freezes.push(freeze);
-    if (freeze.cause == FreezeCause::network || freeze.cause == FreezeCause::reference_lost) {
-      context_.exchange.network_freezes.push({get_identity().session_id, freeze.missed_refresh_count * tick_period});
-    }
-  }
-}
-
-void RenderInstance::report_attempt(TimePoint now, AttemptSummary summary) {
-  const TimePoint report_time = std::max(report_time_, now - report_burst_count * report_interval) + report_interval;
-  if (report_time <= now && std::exchange(reported_epoch_, summary.epoch) != summary.epoch) {
-    report_time_ = report_time;
-    context_.exchange.reported_attempts.push({get_identity().session_id, std::move(summary)});
-  }
-}
-
 bool RenderInstance::run_tick(TimePoint now, Duration wait_time) {
   const TimePoint start_time = context_.host->read_work_clock();
   const TickOutcome outcome = pipeline_.run_tick(now, wait_time);
@@ -269,7 +239,8 @@ StreamStatus RenderInstance::get_status(TimePoint now) const {
                       .ready_delay_ms = pipeline_.get_ready_delay_ms(),
                       .render_latency_ms = to_saturated_ms((record_->render_latency_ms + work_time_ms_) * 1ms),
                       .has_second_rendering =
-                          context_.game.get_profile().has_second_rendering && context_.has_room_for_second_renderings};
+                          context_.game.get_profile().has_second_rendering && context_.has_room_for_second_renderings,
+                      .stored_report_sequence = report_receiver_.get_stored_sequence(now)};
   if (now < view.drain_deadline) {
     status.drain_remaining_ms = static_cast<std::uint32_t>((view.drain_deadline - now) / 1ms);
   }

@@ -3,6 +3,7 @@
 #include "edge/downlink.h"
 #include "edge/frame_pipeline.h"
 #include "edge/input_forwarder.h"
+#include "edge/report_receiver.h"
 
 namespace twinrender {
 
@@ -48,8 +49,6 @@ class RenderInstance {
   bool handle_inputs(TimePoint now, const InputBatch& batch, std::size_t skipped_count = 0);
   bool handle_final_inputs(const FinalInputs& inputs);
   void handle_release(const StreamRelease& release);
-  void report_attempt(TimePoint now, AttemptSummary summary);
-  void report_freeze(TimePoint now, Freeze freeze);
   [[nodiscard]] StreamStatus get_status(TimePoint now) const;
 
   Downlink downlink_;
@@ -66,12 +65,8 @@ class RenderInstance {
   Duration echo_offset_{};
   InputSequence confirmed_sequence_ = 0;
   TimePoint next_site_update_time_ = distant_past;
-  StreamEpoch reported_epoch_ = 0;
-  /// When the last report would have been accepted without a burst.
   StallReportLimiter stall_report_limiter_;
-  TimePoint report_time_ = distant_past;
-  /// The reported freezes, end to end, last until then.
-  TimePoint freeze_end_time_ = distant_past;
+  ReportReceiver report_receiver_;
 
   /// The worker's own time for a frame: its encoding, and an inline renderer's call.
   LatencyMeter work_times_{0};

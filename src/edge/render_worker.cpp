@@ -30,6 +30,7 @@ RenderWorker::RenderWorker(const EdgeSettings& settings, const Game& game, const
                .renderer_settings = settings.get_renderer_settings(),
                .poll_interval = settings.poll_interval,
                .lease_durations = settings.lease_durations,
+               .is_report_storage_confirmed = settings.is_report_storage_confirmed,
                .cookie_secret = cookie_secret,
                .sender = sender,
                .exchange = exchange,

@@ -14,16 +14,18 @@ void RestoreFreezeTracker::add_report(TimePoint now, SessionId session_id, std::
   reports_[session_id] = {now, missed_count};
 }
 
-std::vector<Freeze> RestoreFreezeTracker::take_ended_freezes(TimePoint now, const InstanceTable& table) {
-  std::vector<Freeze> freezes;
+std::vector<SessionEvent> RestoreFreezeTracker::take_ended_freezes(TimePoint now, const InstanceTable& table) {
+  std::vector<SessionEvent> freezes;
   std::erase_if(reports_, [&](const auto& entry) {
     const auto& [session_id, report] = entry;
     if (!table.has_displayed_join(session_id, report.time)) {
       return now - report.time > report_lifetime;
     }
-    const std::int64_t missed_count = report.missed_count + count_ticks(now - report.time);
-    freezes.push_back(
-        {FreezeCause::restore, static_cast<std::uint32_t>(std::min(missed_count, count_ticks(reported_freeze_max)))});
+    const auto missed_count = static_cast<std::uint32_t>(
+        std::min(report.missed_count + count_ticks(now - report.time), count_ticks(reported_freeze_max)));
+    freezes.push_back({.session_id = session_id,
+                       .report = {.start_time = now.time_since_epoch() - get_tick_duration(missed_count),
+                                  .freeze = Freeze{FreezeCause::restore, missed_count}}});
     return true;
   });
   return freezes;

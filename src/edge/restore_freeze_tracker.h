@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "protocol/freeze_cause.h"
+#include "protocol/session_report.h"
 
 namespace twinrender {
 
@@ -15,7 +15,7 @@ class RestoreFreezeTracker {
   /// Takes HandshakeRequest::rollback_missed_count. A session has one pending report.
   void add_report(TimePoint now, SessionId session_id, std::uint32_t missed_count);
   /// Returns the freezes of the sessions that have joined since their report, and display the new instance.
-  [[nodiscard]] std::vector<Freeze> take_ended_freezes(TimePoint now, const InstanceTable& table);
+  [[nodiscard]] std::vector<SessionEvent> take_ended_freezes(TimePoint now, const InstanceTable& table);
 
  private:
   struct Report {

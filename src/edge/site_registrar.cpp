@@ -10,12 +10,12 @@ constexpr Duration retry_interval = 100ms;
 }  // namespace
 
 std::optional<RegisterSiteCommand> SiteRegistrar::take_command(TimePoint now, Tick state_tick) {
-  const bool is_pending = registration_.ownership == SiteOwnership::pending || is_answer_pending_;
+  const bool is_pending = registration_.ownership == SiteOwnership::pending || is_answer_pending_ || is_leaving_;
   if (registration_.ownership != SiteOwnership::duplicate && state_tick != 0 &&
       now - submit_time_ >= (is_pending ? retry_interval : renewal_interval)) {
     submit_time_ = now;
     is_answer_pending_ = true;
-    return RegisterSiteCommand{site_, boot_id_, state_tick, content_versions_};
+    return RegisterSiteCommand{site_, boot_id_, state_tick, content_versions_, is_ephemeral_, is_leaving_};
   }
   return std::nullopt;
 }

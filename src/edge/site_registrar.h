@@ -27,12 +27,14 @@ struct SiteRegistration {
 /// Obtains and renews the lease on an edge's site id.
 class SiteRegistrar {
  public:
-  SiteRegistrar(SiteDescriptor site, BootId boot_id, ContentVersions content_versions = {})
-      : site_(std::move(site)), boot_id_(boot_id), content_versions_(content_versions) {}
+  SiteRegistrar(SiteDescriptor site, BootId boot_id, ContentVersions content_versions = {}, bool is_ephemeral = false)
+      : site_(std::move(site)), boot_id_(boot_id), content_versions_(content_versions), is_ephemeral_(is_ephemeral) {}
 
   /// Returns the registration if it is due. state_tick is 0 before the first state.
   [[nodiscard]] std::optional<RegisterSiteCommand> take_command(TimePoint now, Tick state_tick);
   void handle_lease(const SiteLease& lease, Tick entry_tick);
+  /// The following commands remove the site. See RegisterSiteCommand::is_leaving.
+  void start_deregistration() { is_leaving_ = true; }
 
   [[nodiscard]] const SiteRegistration& get_registration() const { return registration_; }
   [[nodiscard]] const ContentVersions& get_content_versions() const { return content_versions_; }
@@ -51,6 +53,8 @@ class SiteRegistrar {
   BootId boot_id_;
   ContentVersions content_versions_;
   SiteRegistration registration_;
+  bool is_ephemeral_;
+  bool is_leaving_ = false;
   bool has_owned_ = false;
   bool is_answer_pending_ = false;  ///< The last command may have been lost.
   /// The other edge that holds the lease, and the tick at which this one learned of it.

@@ -9,11 +9,11 @@
 #include "edge/edge_statistics.h"
 #include "edge/edge_view.h"
 #include "edge/pose_replay.h"
+#include "edge/received_reports.h"
 #include "edge/renderers/encoding_pacer.h"
 #include "edge/stalls/stall_report_limiter.h"
 #include "protocol/aligned_bytes.h"
 #include "protocol/datagram.h"
-#include "protocol/freeze_cause.h"
 
 namespace twinrender {
 
@@ -57,10 +57,9 @@ class WorkerExchange {
 
   /// A dropped command is repeated like a lost one.
   Mailbox<Command> commands{65'536};
-  Mailbox<ReportedAttempt> reported_attempts{8192};
+  Mailbox<ReceivedReports> received_reports{8192};
   Mailbox<ReportedStall> reported_stalls{8192};
-  Mailbox<Freeze> reported_freezes{65'536};
-  /// Those of reported_freezes that the server's network may have caused.
+  /// The reported freezes that the server's network may have caused.
   Mailbox<std::pair<SessionId, Duration>> network_freezes{8192};
   Mailbox<RendererFailure> renderer_failures{8};
 
@@ -115,6 +114,7 @@ struct WorkerContext {
   const RendererSettings renderer_settings;
   const Duration poll_interval;
   const LeaseDurations lease_durations;
+  const bool is_report_storage_confirmed;
   const SecretKey& cookie_secret;
   DatagramSender& sender;
   WorkerExchange& exchange;

@@ -5,9 +5,11 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstdlib>
 #include <tuple>
+#include <utility>
 
 #include "engine_library/engine_protocol.h"
 
@@ -17,6 +19,7 @@ using namespace twinrender;
 struct twinrender_engine {
   EngineMemoryHeader header;
   std::uint8_t* memory;
+  EngineReplyWithCues completion;  ///< The next one.
 };
 
 namespace {
@@ -25,7 +28,7 @@ twinrender_result convert_socket_error() {
   return errno == EPIPE || errno == ECONNRESET ? TWINRENDER_ERROR_SESSION_CLOSED : TWINRENDER_ERROR_SYSTEM;
 }
 
-twinrender_result send_reply(const twinrender_engine* engine, const EngineReply& reply) {
+twinrender_result send_reply(const twinrender_engine* engine, const auto& reply) {
   if (engine == nullptr) {
     return TWINRENDER_ERROR_INVALID_ARGUMENT;
   }
@@ -117,7 +120,7 @@ twinrender_frame_format twinrender_engine_get_frame_format(const twinrender_engi
 }
 
 twinrender_result twinrender_engine_report_ready(twinrender_engine* engine, uint32_t flags) {
-  return send_reply(engine, {.type = EngineReplyType::ready, .flags = flags});
+  return send_reply(engine, EngineReply{.type = EngineReplyType::ready, .flags = flags});
 }
 
 twinrender_result twinrender_engine_receive_request(twinrender_engine* engine, int timeout_ms,
@@ -142,6 +145,26 @@ twinrender_result twinrender_engine_receive_request(twinrender_engine* engine, i
   return TWINRENDER_OK;
 }
 
+twinrender_result twinrender_engine_add_cue(twinrender_engine* engine, uint64_t id, const uint8_t* data, size_t size) {
+  if (engine == nullptr || (data == nullptr && size > 0)) {
+    return TWINRENDER_ERROR_INVALID_ARGUMENT;
+  }
+  EngineCues& cues = engine->completion.cues;
+  if (cues.count == cue_count_max || size > cue_data_size_max - cues.data_size) {
+    return TWINRENDER_ERROR_PAYLOAD_TOO_LARGE;
+  }
+  std::copy_n(data, size, cues.data.begin() + cues.data_size);
+  cues.data_size += size;
+  cues.ids[cues.count] = id;
+  cues.sizes[cues.count++] = size;
+  return TWINRENDER_OK;
+}
+
 twinrender_result twinrender_engine_complete_request(twinrender_engine* engine, int64_t device_time_ns) {
-  return send_reply(engine, {.type = EngineReplyType::completed, .device_time_ns = device_time_ns});
+  const EngineReply reply{.type = EngineReplyType::completed, .device_time_ns = device_time_ns};
+  if (engine == nullptr || engine->completion.cues.count == 0) {
+    return send_reply(engine, reply);
+  }
+  engine->completion.reply = reply;
+  return send_reply(engine, std::exchange(engine->completion, {}));
 }

@@ -73,4 +73,19 @@ struct EngineReply {
   std::int64_t device_time_ns = 0;
 };
 
+/// Follows the EngineReply of a frame that has cues, in the same message.
+struct EngineCues {
+  std::uint32_t count = 0;
+  std::uint32_t data_size = 0;
+  std::array<std::uint64_t, cue_count_max> ids{};
+  std::array<std::uint16_t, cue_count_max> sizes{};
+  std::array<std::uint8_t, cue_data_size_max> data{};  ///< Of all cues, end to end.
+};
+
+struct EngineReplyWithCues {
+  EngineReply reply;
+  EngineCues cues;
+};
+static_assert(std::has_unique_object_representations_v<EngineReplyWithCues>);
+
 }  // namespace twinrender

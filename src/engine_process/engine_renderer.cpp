@@ -33,6 +33,20 @@ struct SocketPair {
   OwnedDescriptor engine_end;
 };
 
+/// Returns nothing if the counts exceed the arrays. The result points into message.
+std::optional<std::vector<Cue>> parse_cues(const EngineCues& message) {
+  std::vector<Cue> cues;
+  ByteView data = message.data;
+  for (std::size_t index = 0; index < message.count; ++index) {
+    if (index == cue_count_max || message.sizes[index] > data.size()) {
+      return std::nullopt;
+    }
+    cues.push_back({message.ids[index], data.first(message.sizes[index])});
+    data = data.subspan(message.sizes[index]);
+  }
+  return cues;
+}
+
 /// The renderer's thread sends the requests. A supervisor thread receives the replies and kills a faulty engine.
 class EngineRenderer final : public AsyncRenderer {
  public:
@@ -163,18 +177,19 @@ class EngineRenderer final : public AsyncRenderer {
   // These four return the cause of a failure, if any.
 
   std::optional<std::string> receive_reply() {
-    EngineReply reply;
-    const ssize_t size = recv(sockets_.edge_end.get_value(), &reply, sizeof reply, MSG_DONTWAIT | MSG_TRUNC);
+    const ssize_t size = recv(sockets_.edge_end.get_value(), &message_, sizeof message_, MSG_DONTWAIT | MSG_TRUNC);
     if (size <= 0) {
       return describe_exit();
     }
-    if (size != sizeof reply) {
-      return fmt::format("sent a message of {} bytes, expected {}", size, sizeof reply);
+    if (size != sizeof message_.reply && size != sizeof message_) {
+      return fmt::format("sent a message of {} bytes, expected {}", size, sizeof message_.reply);
     }
-    return handle_reply(reply);
+    const std::optional<std::vector<Cue>> cues =
+        size == sizeof message_ ? parse_cues(message_.cues) : std::vector<Cue>();
+    return cues ? handle_reply(message_.reply, *cues) : "sent malformed cues";
   }
 
-  std::optional<std::string> handle_reply(const EngineReply& reply) {
+  std::optional<std::string> handle_reply(const EngineReply& reply, std::span<const Cue> cues) {
     std::unique_lock lock(mutex_);
     if (reply.type == EngineReplyType::ready && !flags_) {
       report_usage();
@@ -187,6 +202,9 @@ class EngineRenderer final : public AsyncRenderer {
       return fmt::format("sent an unexpected message of type {}", static_cast<std::uint32_t>(reply.type));
     }
     const PendingRequest request = pending_.front();
+    if (!cues.empty() && request.frame.empty()) {
+      return "added a cue to a request that is not TWINRENDER_REQUEST_RENDER";
+    }
     // No request occupies a device for longer than it was the oldest one.
     device_time_ += std::clamp<Clock::duration>(std::chrono::nanoseconds(reply.device_time_ns), {},
                                                 wait_time_ + (Clock::now() - check_time_));
@@ -198,7 +216,7 @@ class EngineRenderer final : public AsyncRenderer {
       std::copy_n(memory_.get_frame(request.buffer_index).data(), request.frame.size(), request.frame.data());
       std::copy_n(memory_.get_mask(request.buffer_index).data(), request.cosmetic_mask.size(),
                   request.cosmetic_mask.data());
-      listener_.complete_frame({.has_cosmetic_mask = !request.cosmetic_mask.empty()});
+      listener_.complete_frame({.has_cosmetic_mask = !request.cosmetic_mask.empty(), .cues = cues});
       report_usage();
     }
     return std::nullopt;
@@ -249,7 +267,9 @@ class EngineRenderer final : public AsyncRenderer {
   EngineMemory memory_;
   SocketPair sockets_;
   ProcessGroup processes_;
-  std::chrono::nanoseconds device_time_{};  ///< Only the supervisor uses it.
+  /// Only the supervisor uses these two.
+  std::chrono::nanoseconds device_time_{};
+  EngineReplyWithCues message_;
 
   std::mutex mutex_;  ///< Guards the members from here to failure_.
   std::condition_variable condition_;

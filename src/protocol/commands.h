@@ -103,9 +103,13 @@ struct RegisterSiteCommand {
   BootId boot_id = 0;     ///< 0 takes no lease.
   Tick request_tick = 0;  ///< The edge's state tick, which proves that it ran at that tick.
   ContentVersions content_versions;
+  /// The edge has no table, so nobody expects its return. The directory forgets it once it is presumed to have stopped.
+  bool is_ephemeral = false;
+  /// The edge is about to exit. If it holds the lease, this removes its site for good.
+  bool is_leaving = false;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.site, self.boot_id, self.request_tick, self.content_versions);
+    visit(self.site, self.boot_id, self.request_tick, self.content_versions, self.is_ephemeral, self.is_leaving);
   }
 };
 

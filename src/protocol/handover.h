@@ -145,4 +145,10 @@ struct AttemptSummary {
   }
 };
 
+/// True if attempt counts in the distribution of handover freezes.
+constexpr bool has_handover_freeze(const AttemptSummary& attempt) {
+  return attempt.kind == AttemptKind::handover &&
+         (attempt.outcome == AttemptOutcome::completed || attempt.outcome == AttemptOutcome::cancelled);
+}
+
 }  // namespace twinrender

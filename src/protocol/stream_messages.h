@@ -5,9 +5,10 @@
 
 #include "protocol/datagram.h"
 #include "protocol/erasure_code.h"
-#include "protocol/freeze_cause.h"
+#include "protocol/frame_cue.h"
 #include "protocol/handover.h"
 #include "protocol/incarnation.h"
+#include "protocol/session_report.h"
 #include "protocol/stall_messages.h"
 #include "protocol/tick_clock.h"
 #include "protocol/wire.h"
@@ -228,7 +229,7 @@ struct PathChallenge {
 };
 
 using UplinkMessage = std::variant<StreamUpdate, InputBatch, PoseHistory, ResendRequest, StreamRelease, PathChallenge,
-                                   AttemptSummary, FrameFeedback, Freeze, InputRange, FinalInputs, SecondRequest>;
+                                   SessionReports, FrameFeedback, InputRange, FinalInputs, SecondRequest>;
 template <>
 inline constexpr Encoding message_encoding<UplinkMessage> = Encoding::tagged;
 
@@ -277,6 +278,8 @@ struct StreamStatus {
   bool has_second_rendering = false;
   /// The time until the deadline of the edge's drain, at which it may exit. 0 without one, or after it.
   std::uint32_t drain_remaining_ms = 0;
+  /// A logic node has stored the client's reports up to this one. It is 0 unless the client has recently sent any.
+  ReportSequence stored_report_sequence = 0;
 
   [[nodiscard]] bool is_preparing() const { return phase == StreamPhase::loading || phase == StreamPhase::warming_up; }
 
@@ -287,7 +290,7 @@ struct StreamStatus {
           Compact(self.bitrate_max_kbit_per_s), self.is_edge_late, self.should_evacuate, self.frame_rate_max,
           self.has_send_backlog, self.are_paths_long, Compact(self.lateness_ms), self.phase,
           Compact(self.ready_delay_ms), self.render_latency_ms, self.has_second_rendering,
-          Compact(self.drain_remaining_ms));
+          Compact(self.drain_remaining_ms), self.stored_report_sequence);
   }
   static constexpr std::size_t fixed_field_count = 20;
 };
@@ -313,6 +316,8 @@ struct FrameHeader {
   /// How long the frame, or the ticks that were skipped just before it, waited for a busy or stalled worker.
   std::uint8_t edge_delay_ms = 0;
   bool is_second_rendering = false;
+  /// This frame's, after those of earlier frames that the client has not confirmed. See CueSender.
+  std::vector<FrameCue> cues;
 
   [[nodiscard]] FrameLink get_link() const { return {tick, previous_tick, reference_tick, slot_index}; }
 
@@ -321,7 +326,7 @@ struct FrameHeader {
     visit(CompactBefore(self.state_tick, self.tick), self.state_hash, Compact(self.input_sequence), self.input_digest,
           self.pose, self.is_granted, CompactBefore(self.previous_tick, self.tick),
           CompactBefore(self.reference_tick, self.tick), self.slot_index, self.pixel_checksum, self.is_session_resumed,
-          self.edge_delay_ms);
+          self.edge_delay_ms, self.cues);
   }
   static constexpr std::size_t fixed_field_count = 12;
 };
@@ -354,7 +359,7 @@ inline constexpr std::size_t packet_overhead_size = datagram_size_max - shard_si
 inline constexpr std::size_t frame_payload_size_max = data_shard_count_max * shard_size_max;
 /// Bounds what precedes the image in a frame's payload.
 constexpr std::size_t get_frame_prefix_size_max(std::size_t signature_size) {
-  return 1024 + signature_size;
+  return 1024 + carried_cue_size_max + signature_size;
 }
 
 /// One page of the servers closer to center than radius_m, ordered by id, and the stalls to expect. A page starts with

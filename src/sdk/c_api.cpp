@@ -2,6 +2,7 @@
 #include "protocol/overloaded.h"
 #include "sdk/handle.h"
 #include "twinrender/client_decoder.h"
+#include "twinrender/cue.h"
 
 using namespace twinrender;
 
@@ -292,6 +293,18 @@ twinrender_result twinrender_client_get_surface(twinrender_client* client, int64
     return TWINRENDER_ERROR_INVALID_ARGUMENT;
   }
   return present_frame(*client, display_time_ns, {}, surface, frame);
+}
+
+twinrender_result twinrender_client_poll_cue(twinrender_client* client, twinrender_cue* cue) {
+  static_assert(sizeof cue->data == cue_data_size_max);
+  return call_client(client, cue != nullptr, [&](Client& core, TimePoint /*now*/) {
+    const std::optional<FrameCue> frame_cue = core.poll_cue();
+    if (frame_cue) {
+      *cue = {frame_cue->id, frame_cue->tick.get_value(), static_cast<std::uint32_t>(frame_cue->data.size()), {}};
+      std::ranges::copy(frame_cue->data, cue->data);
+    }
+    return frame_cue ? TWINRENDER_OK : TWINRENDER_EMPTY;
+  });
 }
 
 twinrender_result twinrender_client_poll_event(twinrender_client* client, twinrender_event* event) {

@@ -32,8 +32,8 @@ std::string format_inline_json(const nlohmann::ordered_json& data) {
 }  // namespace
 
 std::string build_page(const std::string& name, const nlohmann::ordered_json& data) {
-  const std::string script =
-      absl::StrCat(get_asset("elements.js"), get_asset("map.js"), get_asset("charts.js"), get_asset(name + ".js"));
+  const std::string script = absl::StrCat(get_asset("elements.js"), get_asset("map.js"), get_asset("charts.js"),
+                                          name == "dashboard" ? get_asset("timeline.js") : "", get_asset(name + ".js"));
   // One pass, so that a placeholder within data is not replaced.
   return absl::StrReplaceAll(get_asset("page.html"), {{"{{name}}", name},
                                                       {"{{style}}", get_asset("style.css")},

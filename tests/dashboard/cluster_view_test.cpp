@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "daemon/status_json.h"
-
 namespace twinrender {
 namespace {
 
@@ -14,36 +12,41 @@ class ClusterViewTest : public testing::Test {
   /// Each call is one second after the previous one.
   json update_view(const std::optional<EdgeStatus>& reply) {
     const ClusterConfig config{.edges = {{{}, {.site = status.site}}}};
-    return view_.update_view(++unix_s_, config, {}, {{reply, reply ? "" : "no reply"}});
+    return view_.update_view(++unix_s_, config, {}, {{reply, reply ? "" : "no reply"}}, std::exchange(batch, {}));
   }
 
+  void report_attempt(SessionId session_id, const AttemptSummary& summary, int count = 1) {
+    batch.events.insert(batch.events.end(), count,
+                        {.session_id = session_id, .report = {.start_time = ++event_time_, .attempt = summary}});
+  }
   void report_handover(SessionId session_id) {
-    status.recent_attempts.push_back({session_id, {.source_site_id = "b", .destination_site_id = "a"}});
+    report_attempt(session_id, {.source_site_id = "b", .destination_site_id = "a"});
   }
 
-  EdgeStatus status{.site = {.id = "a"}, .cpu_seconds = 10};
+  EdgeStatus status{.site = {.id = "a"}};
+  /// For the next update_view().
+  EventBatch batch;
 
  private:
   ClusterView view_;
   double unix_s_ = 0;
+  std::chrono::seconds event_time_{};
 };
 
-TEST_F(ClusterViewTest, freeze_counts_outlast_an_edge_restart) {
-  status.handover_freeze_counts[2] = 5;
+TEST_F(ClusterViewTest, freeze_counts_outlast_an_edge) {
+  report_attempt(1, {.freeze = tick_period}, 5);
   EXPECT_EQ(update_view(status)["freeze_buckets"][2], (json{{"upper_bound_ms", 20}, {"count", 5}}));
-  status.handover_freeze_counts[2] = 7;
-  EXPECT_EQ(update_view(status)["history"].back()["handovers_per_s"], 2);
-
-  json view = update_view(std::nullopt);
+  report_attempt(1, {.freeze = tick_period}, 2);
+  report_attempt(1, {.outcome = AttemptOutcome::refused});
+  const json view = update_view(std::nullopt);
+  EXPECT_EQ(view["history"].back()["handovers_per_s"], 2);
   EXPECT_EQ(view["sites"][0]["state"], "unreachable");
   EXPECT_EQ(view["freeze_buckets"][2]["count"], 7);
-
-  status.cpu_seconds = 1;
-  EXPECT_EQ(update_view(status)["freeze_buckets"][2]["count"], 14);
 }
 
 TEST_F(ClusterViewTest, lists_each_attempt_once_and_expires_its_flow) {
   report_handover(1);
+  batch.earlier_events.swap(batch.events);
   EXPECT_TRUE(update_view(status)["flows"].empty());
   report_handover(game_entity_bit - 1);
   update_view(status);
@@ -51,7 +54,7 @@ TEST_F(ClusterViewTest, lists_each_attempt_once_and_expires_its_flow) {
   ASSERT_EQ(view["attempts"].size(), 2);
   EXPECT_EQ(view["attempts"][0]["session_id"], "9223372036854775807");
   EXPECT_EQ(view["attempts"][0]["unix_s"], 2);
-  EXPECT_TRUE(view["attempts"][1]["unix_s"].is_null());
+  EXPECT_EQ(view["attempts"][1]["unix_s"], 1);
   EXPECT_EQ(view["flows"], json::array({{{"source_site_id", "b"}, {"destination_site_id", "a"}, {"count", 1}}}));
 
   for (int update_index = 0; update_index < 400; ++update_index) {
@@ -61,12 +64,13 @@ TEST_F(ClusterViewTest, lists_each_attempt_once_and_expires_its_flow) {
   EXPECT_EQ(view["history"].size(), 300);
 }
 
-TEST_F(ClusterViewTest, history_holds_only_the_increases_of_the_players_counts) {
-  status.missed_refresh_counts["feed"] = 100;
+TEST_F(ClusterViewTest, a_sample_counts_only_the_events_of_its_interval) {
+  batch.earlier_events = {{.report = {.freeze = Freeze{FreezeCause::feed, 100}}}};
   EXPECT_TRUE(update_view(status)["history"].back()["missed_refresh_counts"].empty());
-  status.missed_refresh_counts["feed"] = 130;
-  status.recovery_counts["source_silent"] = 2;
-  status.handover_freeze_counts = {5, 1};  // One refresh of a 90 Hz display is in the second bucket.
+  batch.events = {{.report = {.freeze = Freeze{FreezeCause::feed, 30}}}};
+  report_attempt(1, {.kind = AttemptKind::recovery, .reason = AttemptReason::source_silent}, 2);
+  report_attempt(1, {}, 5);
+  report_attempt(1, {.freeze = 11ms});  // One refresh of a 90 Hz display is in the second bucket.
   const json sample = update_view(status)["history"].back();
   EXPECT_EQ(sample["missed_refresh_counts"], (json{{"feed", 30}}));
   EXPECT_EQ(sample["recovery_counts"], (json{{"source_silent", 2}}));
@@ -82,7 +86,7 @@ TEST_F(ClusterViewTest, an_outage_needs_a_node_that_answers_without_a_feed) {
 }
 
 TEST_F(ClusterViewTest, ordinary_handovers_do_not_displace_a_recovery) {
-  status.recent_attempts = {{1, {.kind = AttemptKind::recovery}}};
+  report_attempt(1, {.kind = AttemptKind::recovery});
   update_view(status);
   for (std::uint64_t session_id = 2; session_id < 100; ++session_id) {
     report_handover(session_id);
@@ -97,24 +101,24 @@ TEST(ClusterView, sessions_and_voters_follow_the_log) {
   LogicStatus leader{.id = 1, .members = {{1, "", true}, {2, "", true}}};
   leader.consensus.is_ready_leader = true;
   leader.statistics.session_count = 40;
-  const auto make_reply = [](const char* id, Duration feed_lag, std::uint32_t count, std::uint64_t missed_count = 0) {
+  const auto make_reply = [](const char* id, Duration feed_lag, std::uint32_t count) {
     EdgeStatus status;
     status.site.id = id;
     status.statistics.feed_lag = feed_lag;
     status.statistics.instance_count = count;
-    status.missed_refresh_counts["network"] = missed_count;
     return NodeReply<EdgeStatus>{status};
   };
   ClusterView view;
-  const auto add_sample = [&](double unix_s, const EdgeReplies& replies) {
-    return json(view.update_view(unix_s, config, {{leader}}, replies)["history"].back());
+  const auto add_sample = [&](double unix_s, const EdgeReplies& replies, const EventBatch& events = {}) {
+    return json(view.update_view(unix_s, config, {{leader}}, replies, events)["history"].back());
   };
   json sample = add_sample(1, {make_reply("a", 1ms, 30), make_reply("b", 9s, 25)});
   EXPECT_EQ(sample["session_count"], 40);
   EXPECT_EQ(sample["frozen_session_count"], 10);
   EXPECT_EQ(add_sample(2, {make_reply("a", 1ms, 30), {}})["unserved_session_count"], 10);
   leader.replica.last_restore_tick = 5;
-  sample = add_sample(3, {make_reply("a", 1ms, 30, 7), make_reply("b", 1ms, 10)});
+  sample = add_sample(3, {make_reply("a", 1ms, 30), make_reply("b", 1ms, 10)},
+                      {{{.report = {.freeze = Freeze{FreezeCause::network, 7}}}}});
   EXPECT_EQ(sample["missed_refresh_counts"], (json{{"unknown", 7}}));
   EXPECT_EQ(sample["has_restore"], true);
   EdgeReplies replies{make_reply("a", 1ms, 30), make_reply("b", 1ms, 10)};
@@ -133,8 +137,8 @@ TEST(ClusterView, a_failure_explains_only_the_sessions_that_the_edge_may_have_ha
   LogicStatus leader{.id = 1, .statistics = {.session_count = 10}, .leased_site_ids = {"a"}};
   leader.consensus.is_ready_leader = true;
   const auto count_lost_sessions = [&](const ClusterConfig& listed) {
-    return json(ClusterView().update_view(1, listed, {{leader}},
-                                          EdgeReplies(listed.edges.size()))["history"][0]["lost_session_count"]);
+    return json(ClusterView().update_view(1, listed, {{leader}}, EdgeReplies(listed.edges.size()),
+                                          {})["history"][0]["lost_session_count"]);
   };
   EXPECT_EQ(count_lost_sessions(config), 10);
   leader.leased_site_ids.clear();
@@ -143,31 +147,20 @@ TEST(ClusterView, a_failure_explains_only_the_sessions_that_the_edge_may_have_ha
   EXPECT_EQ(count_lost_sessions({.logic_nodes = config.logic_nodes}), 3) << "after the edge's removal";
 }
 
-TEST_F(ClusterViewTest, marks_the_samples_that_may_lack_the_last_reports_of_an_edge) {
-  const auto has_lost_reports = [&](const std::optional<EdgeStatus>& reply) -> bool {
-    return update_view(reply)["history"].back()["has_lost_reports"];
-  };
-  EXPECT_FALSE(has_lost_reports(status));
-  EXPECT_FALSE(has_lost_reports(status));
-  status.cpu_seconds = 1;
-  EXPECT_TRUE(has_lost_reports(status));
-  EXPECT_TRUE(has_lost_reports(std::nullopt));
-  EXPECT_FALSE(has_lost_reports(std::nullopt));
+TEST_F(ClusterViewTest, marks_the_samples_that_may_lack_events) {
+  EXPECT_FALSE(update_view(status)["history"].back()["has_lost_reports"]);
+  batch.has_gap = true;
+  EXPECT_TRUE(update_view(status)["history"].back()["has_lost_reports"]);
 }
 
-TEST(ClusterView, the_first_view_shows_the_latest_attempts_of_all_sites) {
-  ClusterConfig config;
-  EdgeReplies replies;
-  for (const std::int64_t site_index : {0, 1}) {
-    EdgeStatus status{.site = {.id = std::to_string(site_index)}};
+TEST_F(ClusterViewTest, the_first_view_shows_the_latest_attempts_of_all_nodes) {
+  for (const std::int64_t node_index : {0, 1}) {
     for (std::int64_t index = 0; index < 16; ++index) {
-      status.recent_attempts.push_back(
-          {1, {.kind = AttemptKind::handover}, (100 + 2 * index + site_index) * 1'000'000});
+      batch.earlier_events.push_back(
+          {.report = {.start_time = (100 + 2 * index + node_index) * 1s, .attempt = AttemptSummary{}}});
     }
-    config.edges.push_back({{}, {.site = status.site}});
-    replies.push_back({json(status).get<EdgeStatus>()});
   }
-  const json attempts = ClusterView().update_view(1000, config, {}, replies)["attempts"];
+  const json attempts = update_view(status)["attempts"];
   ASSERT_EQ(attempts.size(), 12);
   for (std::size_t index = 0; index < attempts.size(); ++index) {
     EXPECT_EQ(attempts[index]["unix_s"], 131 - index);

@@ -1,6 +1,7 @@
 // The freezes that edges count for twinrender_edge_missed_refreshes_total, against the players' own frames.
 #include "radios/radio_fixture.h"
 #include "simulator/procedures.h"
+#include "support/session_events.h"
 
 namespace twinrender {
 namespace {
@@ -12,9 +13,11 @@ using testing::Pair;
 std::map<std::string_view, double> take_missed_counts(SimulatedCluster& cluster) {
   std::map<std::string_view, double> counts;
   for (const auto& site : cluster.get_sites()) {
-    for (const Freeze& freeze :
-         site->is_responsive() ? site->get_node().take_reported_freezes() : std::vector<Freeze>{}) {
-      counts[get_name(freeze.cause)] += freeze.missed_refresh_count;
+    for (const SessionEvent& event :
+         site->is_responsive() ? take_new_events(site->get_node()) : std::vector<SessionEvent>{}) {
+      if (const std::optional<Freeze>& freeze = event.report.freeze) {
+        counts[get_name(freeze->cause)] += freeze->missed_refresh_count;
+      }
     }
   }
   return counts;

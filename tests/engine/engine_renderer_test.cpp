@@ -29,7 +29,12 @@ constexpr auto test_timeout = 60s;
 class RecordingListener final : public RendererListener {
  public:
   void complete_frame(const RenderResult& result) override {
-    change_state([&] { results_.push_back(result); });
+    change_state([&] {
+      results_.push_back(result);
+      for (const Cue& cue : result.cues) {
+        cues.emplace_back(cue.id, Bytes(cue.data.begin(), cue.data.end()));
+      }
+    });
   }
   void report_failure(std::string_view message) override {
     change_state([&] { failure_ = message; });
@@ -52,6 +57,9 @@ class RecordingListener final : public RendererListener {
     const auto lock = wait_until([&] { return usage_.device_time > 0s; });
     return usage_;
   }
+
+  /// Read it after wait_for_frames().
+  std::vector<std::pair<std::uint64_t, Bytes>> cues;
 
  private:
   void change_state(const auto& action) {
@@ -132,6 +140,17 @@ class EngineRendererTest : public testing::Test {
   RecordingListener listener;
   std::unique_ptr<AsyncRenderer> renderer;
 };
+
+TEST_F(EngineRendererTest, a_frame_has_the_cues_that_fit_and_no_other_request_has_any) {
+  start_engine("emit_cues");
+  submit_frame(5);
+  submit_frame(6, 1);
+  listener.wait_for_frames(2);
+  const Bytes data(cue_data_size_max / 2, 5);
+  EXPECT_THAT(listener.cues, testing::ElementsAre(testing::Pair(1, data), testing::Pair(2, data)));
+  renderer->advance(create_scene(7));
+  EXPECT_THAT(listener.wait_for_failure(), HasSubstr("added a cue to a request that is not"));
+}
 
 TEST_F(EngineRendererTest, passes_every_scene_in_order_and_returns_the_frame) {
   start_engine("echo");

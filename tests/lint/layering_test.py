@@ -9,8 +9,8 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 CHECK_PATH = ROOT / "cmake/layering.cmake"
 # The directories of src/client, lowest first.
-CLIENT_LAYERS = ["pose", "rate", "sites", "decoding", "api", "transport", "gate", "playout", "session", "attempts",
-                 "requests", "presentation", "client"]
+CLIENT_LAYERS = ["pose", "rate", "sites", "decoding", "api", "transport", "cues", "reports", "gate", "playout",
+                 "session", "attempts", "requests", "presentation", "client"]
 # The files that belong to a lower layer than their directory.
 FILE_LAYERS = {"unlocked_runner.h": "decoding"}
 

@@ -44,6 +44,33 @@ TEST_F(SiteWithdrawalTest, silent_edge_leaves_the_feed_until_it_registers_again)
   EXPECT_THAT(list_fed_site_ids(), ElementsAre("a", "b"));
 }
 
+TEST_F(SiteWithdrawalTest, leaving_edge_is_removed_at_once_and_for_good) {
+  run_with_edges(1s, {"a", "b"});
+  submit_operator_command(RegisterSiteCommand{.site = {"a"}, .boot_id = 'a', .is_leaving = true});
+  submit_operator_command(RegisterSiteCommand{.site = {"b"}, .boot_id = 'c', .is_leaving = true});
+  // These renewals of a are delayed ones.
+  run_with_edges(1s, {"a", "b"});
+  EXPECT_THAT(list_fed_site_ids(), ElementsAre("b"));
+  EXPECT_EQ(nodes[find_leader()]->logic->get_sites().size(), 1U);
+
+  submit_operator_command(RegisterSiteCommand{{"a"}, 'd'});
+  submit_operator_command(RegisterSiteCommand{.site = {"a"}, .boot_id = 'a', .is_leaving = true});
+  run_with_edges(1s, {"b"});
+  EXPECT_THAT(list_fed_site_ids(), ElementsAre("a", "b"));
+}
+
+TEST(SiteWithdrawal, only_an_ephemeral_edge_is_forgotten) {
+  SiteRegistry registry;
+  registry.apply_command(RegisterSiteCommand{{"a"}, 10});
+  registry.apply_command(RegisterSiteCommand{.site = {"b"}, .boot_id = 11, .is_ephemeral = true});
+  for (std::uint64_t count = 0; count < disconnection_entry_count_max; ++count) {
+    ASSERT_EQ(registry.get_sites().size(), 2);
+    registry.begin_entry();
+    std::ignore = registry.withdraw_silent_sites();
+  }
+  EXPECT_THAT(registry.get_sites(), ElementsAre(SiteDescriptor{"a"}));
+}
+
 TEST(SiteWithdrawal, survives_a_snapshot) {
   LogicScript script;
   script.apply_commands({RegisterSiteCommand{{"a"}, 10}});

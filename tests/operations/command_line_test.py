@@ -8,7 +8,6 @@ import time
 import unittest
 
 from cluster_fixture import PROGRAM, TIMEOUT_S, request_api, wait_until
-from known_issue import expect_known_failure
 from process_fixture import ProcessFixture
 
 
@@ -59,15 +58,20 @@ class CommandLineTest(ProcessFixture):
         self.config_path.write_text(f"first_tick = {2**36 - 60}\n{self.config_path.read_text()}")
         self.assertIn("first_tick", self.run_command("config", "validate", expected_statuses=(2,)))
 
-    def test_commands_about_all_edges_fail_for_an_unlisted_one(self) -> None:
+    def test_commands_about_all_edges_fail_for_an_unlisted_one_that_they_cannot_command(self) -> None:
         self.start_cluster([1])
         with open(self.config_path, "a") as file:
             file.write(f'[[edge]]\nsite_id = "a2"\nlatitude = 0\nlongitude = 0\naddress = "{self.host}:12200"\n'
                        f'admin_address = "{self.host}:13200"\n')
+        secret_path = self.cluster_directory / "keys/admin_secret"
+        secret = secret_path.read_text()
+        secret_path.write_text(f"other{secret}")
         self.start_node("a2")
-        wait_until(lambda: len(self.get_leader_status()["sites"]) == 3)
+        wait_until(lambda: '"event":"started"' in self.get_log_path("a2").read_text())
+        secret_path.write_text(secret)
         self.write_config([1])
-        error = '"a2" is in the site directory'
+        error = f"{self.host}:13200 refused /status"
+        wait_until(lambda: error in self.run_command("status", expected_statuses=(0, 1)))
         for command in ("status", "status --site a", "keys rotate", "keys reload", "keys renew", "migrations pause",
                         "migrations resume", "drain a --all-servers", "drain a --all-servers --cancel"):
             self.assertIn(error, self.run_command(*command.split(), expected_statuses=(1,)))
@@ -106,7 +110,7 @@ class CommandLineTest(ProcessFixture):
             for command in ("config validate", "client-settings"):
                 self.assertIn("a client has one", self.run_command(*command.split(), expected_statuses=(2,)))
 
-    def test_known_issue_dashboard_counts_the_last_recoveries_of_a_failed_edge(self) -> None:
+    def test_dashboard_counts_the_last_recoveries_of_a_failed_edge(self) -> None:
         self.start_cluster([1])
         self.wait_for_service(self.start_players())
         self.wait_for_players("a")
@@ -121,8 +125,7 @@ class CommandLineTest(ProcessFixture):
         dashboard.send_signal(signal.SIGCONT)
         wait_until(lambda: all(site["state"] == "unreachable" for site in request_api(url, "api/cluster")["sites"]))
         samples = [sample for sample in request_api(url, "api/cluster")["history"] if sample["unix_s"] > stop_unix_s]
-        with expect_known_failure():
-            self.assertGreaterEqual(sum(sum(sample["recovery_counts"].values()) for sample in samples), 2)
+        self.assertGreaterEqual(sum(sum(sample["recovery_counts"].values()) for sample in samples), 2)
 
 
 if __name__ == "__main__":

@@ -231,7 +231,8 @@ TEST(MessageSizes, longest_stream_messages_fit_a_datagram) {
   summary.source_site_id = summary.destination_site_id = std::string(site_id_size_max, 'a');
   const Bytes data(shard_size_max);
   for (const Bytes& encoded :
-       {encode_message(UplinkMessage(update)), encode_message(UplinkMessage(summary)),
+       {encode_message(UplinkMessage(update)),
+        encode_message(UplinkMessage(SessionReports{{{UINT32_MAX, Duration::max(), summary, {}, {}, true}}})),
         encode_message(UplinkMessage(PoseHistory{std::vector<ViewPose>(pose_history_count_max)})),
         encode_message(DownlinkMessage(status)),
         encode_message(DownlinkMessage(FrameShard{

@@ -55,6 +55,12 @@ play_session() {
 
   xdotool search --name '^twinrender$' windowfocus --sync mousemove --window %1 600 300 click 1
   wait_for_line '^tap displayed'
+  # Creatures appear at random around the avatar, so the taps sweep the view. A catch is reported by its cue.
+  until grep --quiet '^catch with tap' client.log; do
+    kill -0 "$client_pid"
+    xdotool mousemove --window "$(xdotool getwindowfocus)" $((100 + RANDOM % 950)) 300 click 1 sleep 0.1
+  done
+  xdotool mousemove --window "$(xdotool getwindowfocus)" 600 300
   xdotool key r
   wait_for_line '^(handover|recovery) to east completed|^join at east completed'
 

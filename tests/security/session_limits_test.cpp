@@ -1,4 +1,5 @@
 #include "security/security_fixture.h"
+#include "support/session_events.h"
 
 namespace twinrender {
 namespace {
@@ -85,22 +86,23 @@ TEST_F(SessionLimits, flood_of_attaches_is_rate_limited) {
 
 TEST_F(SessionLimits, flood_of_attempt_reports_is_rate_limited) {
   OpenStream stream = join_session(credentials);
-  for (api::StreamEpoch epoch = 1; epoch <= 1000; ++epoch) {
-    send_datagram(stream.seal_message(AttemptSummary{.epoch = epoch}));
+  for (ReportSequence sequence = 1; sequence <= 1000; ++sequence) {
+    send_datagram(stream.seal_message(SessionReports{{{.sequence = sequence, .attempt = AttemptSummary{}}}}));
   }
   cluster.run_step();
-  EXPECT_EQ(cluster.get_edge(0).take_reported_attempts().size(), 16U);
+  EXPECT_EQ(take_new_events(cluster.get_edge(0)).size(), 16U);
 }
 
 TEST_F(SessionLimits, reported_freezes_are_bounded_by_the_elapsed_time) {
   OpenStream stream = join_session(credentials);
-  for (int index = 0; index < 10; ++index) {
-    send_datagram(stream.seal_message(Freeze{FreezeCause::network, 1'000'000}));
+  for (ReportSequence sequence = 1; sequence <= 10; ++sequence) {
+    send_datagram(stream.seal_message(
+        SessionReports{{{.sequence = sequence, .freeze = Freeze{FreezeCause::network, 1'000'000}}}}));
     cluster.run_for(100ms);
   }
   std::uint32_t missed_count = 0;
-  for (const Freeze& freeze : cluster.get_edge(0).take_reported_freezes()) {
-    missed_count += freeze.missed_refresh_count;
+  for (const SessionEvent& event : take_new_events(cluster.get_edge(0))) {
+    missed_count += event.report.freeze.value().missed_refresh_count;
   }
   EXPECT_NEAR(missed_count, 61 * 60, 30);
 }

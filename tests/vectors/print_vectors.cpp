@@ -8,6 +8,7 @@
 #include "logic/peer_envelope.h"
 #include "protocol/handshake_messages.h"
 #include "protocol/stream_messages.h"
+#include "protocol/telemetry_messages.h"
 #include "runtime/tls/hello.h"
 #include "vectors/field_describer.h"
 #include "vectors/sample_filler.h"
@@ -33,6 +34,11 @@ void visit_message_types(const auto& visit) {
   visit("FeedResponse", std::type_identity<FeedResponse>());
   visit("FeedInput", std::type_identity<FeedInput>());
   visit("CellChange", std::type_identity<CellChange>());
+  visit("SessionEvent", std::type_identity<SessionEvent>());
+  visit("TelemetryUpload", std::type_identity<TelemetryUpload>());
+  visit("TelemetryAcknowledgement", std::type_identity<TelemetryAcknowledgement>());
+  visit("TimelineReply", std::type_identity<TimelineReply>());
+  visit("HeartbeatReply", std::type_identity<HeartbeatReply>());
   visit("PeerEnvelope", std::type_identity<PeerEnvelope>());
   visit("PeerMessage", std::type_identity<PeerMessage>());
   visit("Command", std::type_identity<Command>());

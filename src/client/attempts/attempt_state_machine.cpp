@@ -674,9 +674,7 @@ void AttemptStateMachine::switch_to_twin(TimePoint now, TimePoint display_time, 
 
 void AttemptStateMachine::publish_attempt(const AttemptFinished& attempt) {
   context_.events.push(attempt);
-  if (source_) {
-    source_->send_repeatedly(attempt.summary);
-  }
+  context_.reports.report_attempt(attempt.start_time, attempt.summary, source_.get());
 }
 
 void AttemptStateMachine::close_session(TimePoint now) {

@@ -53,6 +53,7 @@ void ClientContext::handle_status(TimePoint now, Stream& stream, StreamObservati
     is_session_open = true;
     inputs.record_frame(frame->header);
     session.record_frame(frame->header, events);
+    cues.add_cues(stream.get_stream_epoch(), std::exchange(frame->header.cues, {}));
     stream.accept_frame(std::move(*frame));
   }
   if (!status.acknowledged_ticks.empty()) {

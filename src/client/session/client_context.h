@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/api/client_settings.h"
+#include "client/cues/cue_queue.h"
 #include "client/playout/input_deadlines.h"
 #include "client/playout/playout_controller.h"
 #include "client/playout/presentation_timeline.h"
@@ -8,6 +9,7 @@
 #include "client/rate/clock_filter.h"
 #include "client/rate/rate_controller.h"
 #include "client/rate/uplink_controller.h"
+#include "client/reports/report_queue.h"
 #include "client/sites/address_selector.h"
 #include "client/transport/input_queue.h"
 #include "client/transport/session_tracker.h"
@@ -56,6 +58,8 @@ struct ClientContext {
   InputDeadlines input_deadlines;
   SessionTracker session;
   EventQueue events;
+  ReportQueue reports;
+  CueQueue cues;
   SiteSelector selector;
   AddressSelector addresses{settings.sites};
   StallPrior stalls{selector};

@@ -1,5 +1,6 @@
 #include "edge/renderers/instance_renderer.h"
 
+#include "edge/cue_sender.h"
 #include "edge/instance_record.h"
 #include "edge/worker_context.h"
 
@@ -53,7 +54,9 @@ void InstanceRenderer::submit_frame(TimePoint now, const Scene& scene, const Fra
       image.cosmetic_mask = context_.cosmetic_mask;
     }
   }
+  std::vector<FrameCue> cues = copy_cues(scene.tick, inline_renderer_->get_cues());
   context_.inline_frame = {header, image, now};
+  context_.inline_frame->header.cues = std::move(cues);
 }
 
 std::optional<CompletedFrame> InstanceRenderer::take_completed_frame(TimePoint now) {

@@ -102,8 +102,8 @@ void RendererDriver::pass_scene() {
     async_renderer_->advance(request.scene);
   } else if (queued->is_frame) {
     renderer_->render(request.scene, request.frame);
-    slot_->complete_frame(
-        {.has_cosmetic_mask = !request.cosmetic_mask.empty() && renderer_->write_cosmetic_mask(request.cosmetic_mask)});
+    const bool has_mask = !request.cosmetic_mask.empty() && renderer_->write_cosmetic_mask(request.cosmetic_mask);
+    slot_->complete_frame({.has_cosmetic_mask = has_mask, .cues = renderer_->get_cues()});
   } else {
     renderer_->advance(request.scene);
   }

@@ -2,6 +2,7 @@
 
 #include <stdexcept>
 
+#include "edge/cue_sender.h"
 #include "edge/edge_statistics.h"
 
 namespace twinrender {
@@ -163,7 +164,10 @@ void RendererSlot::complete_frame(const RenderResult& result) {
     record_failure("complete_frame() was called without a frame in flight");
   } else if (!buffer.needs.has_pixels && result.surface == nullptr) {
     record_failure("complete_frame() has no surface, although RenderRequest::frame was empty");
+  } else if (const std::optional<std::string> error = find_cue_limit_error(result.cues)) {
+    record_failure(*error);
   } else {
+    buffer.header.cues = copy_cues(buffer.header.tick, result.cues);
     buffer.result = result;
     ++completed_count_;
     if (wake_worker_) {

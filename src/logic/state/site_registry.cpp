@@ -19,10 +19,18 @@ constexpr std::size_t named_site_count_max = 10;
 
 bool SiteRegistry::apply_command(const RegisterSiteCommand& command) {
   auto entry = records_.find(command.site.id);
+  const bool is_owner = entry != records_.end() && entry->second.lease.owner.boot_id == command.boot_id;
+  if (command.is_leaving || (is_owner && entry->second.lease.owner.is_leaving)) {
+    if (is_owner) {
+      // withdraw_silent_sites() tells the edges.
+      entry->second.lease.owner.is_leaving = true;
+      apply_command(RemoveSiteCommand{command.site.id});
+    }
+    return false;
+  }
   const bool was_withdrawn = entry != records_.end() && entry->second.is_withdrawn;
   if (entry != records_.end()) {
     Record& record = entry->second;
-    const bool is_owner = record.lease.owner.boot_id == command.boot_id;
     const bool is_restart = record.lease.owner.site.address == command.site.address;
     if (!is_owner && !record.lease.is_removed && !has_expired(record, is_restart ? restart_lead_entry_count : 0)) {
       return false;
@@ -88,13 +96,27 @@ std::vector<std::string> SiteRegistry::withdraw_silent_sites() {
   if (entry_number_ % disconnection_check_entry_count == 0) {
     for (auto& [site_id, record] : records_) {
       // A registration without a boot_id has no edge that would renew it.
-      if (get_renewal_age(record) >= withdrawal_entry_count && record.lease.owner.boot_id != 0 &&
+      const RegisterSiteCommand& owner = record.lease.owner;
+      if ((owner.is_leaving || (get_renewal_age(record) >= withdrawal_entry_count && owner.boot_id != 0)) &&
           !std::exchange(record.is_withdrawn, true)) {
         site_ids.push_back(site_id);
       }
     }
+    forget_stopped_sites();
   }
   return site_ids;
+}
+
+void SiteRegistry::forget_stopped_sites() {
+  absl::erase_if(records_, [&](const auto& entry) {
+    const RegisterSiteCommand& owner = entry.second.lease.owner;
+    const bool has_stopped =
+        (owner.is_ephemeral || owner.is_leaving) && get_renewal_age(entry.second) >= disconnection_entry_count_max;
+    if (has_stopped) {
+      apply_site_change(sites_, RemoveSiteCommand{entry.first});
+    }
+    return has_stopped;
+  });
 }
 
 SiteList SiteRegistry::list_advertised_sites() const {

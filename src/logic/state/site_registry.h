@@ -64,6 +64,7 @@ class SiteRegistry {
     static constexpr std::size_t fixed_field_count = 1;
   };
 
+  void forget_stopped_sites();
   [[nodiscard]] std::uint64_t get_renewal_age(const Record& record) const {
     return entry_number_ - record.renewal_entry_number;
   }

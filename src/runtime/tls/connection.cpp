@@ -96,8 +96,8 @@ void Connection::send_message(Bytes message) {
   }
 }
 
-void Connection::send_message_now(Bytes message) {
-  queue_frame(FrameType::message, std::move(message));
+void Connection::send_message_now(Bytes message, FrameType type) {
+  queue_frame(type, std::move(message));
   flush();
 }
 
@@ -240,6 +240,8 @@ void Connection::handle_frame(const ConnectionFrame& frame) {
     handle_hello(frame);
   } else if (frame.type == FrameType::message) {
     handler_->handle_message(*this, frame.payload);
+  } else if (frame.type == FrameType::telemetry) {
+    handler_->handle_telemetry(*this, frame.payload);
   }
 }
 

@@ -54,6 +54,8 @@ class ConnectionHandler {
   virtual ~ConnectionHandler() = default;
   virtual void handle_open(Connection& connection) = 0;
   virtual void handle_message(Connection& connection, ByteView message) = 0;
+  /// Takes the payload of a FrameType::telemetry.
+  virtual void handle_telemetry(Connection& /*connection*/, ByteView /*message*/) {}
   /// The last call for a connection, also if it never opened.
   virtual void handle_close(Connection& connection, const std::string& reason) = 0;
 };
@@ -70,7 +72,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   /// Queues message until the event loop's next turn, so that consecutive messages share one write. The connection
   /// closes if its queue is full.
   void send_message(Bytes message);
-  void send_message_now(Bytes message);
+  void send_message_now(Bytes message, FrameType type = FrameType::message);
   void close(const std::string& reason);
   /// Continues an accepted connection as a new Connection on io_context, which begins with handler's handle_open().
   /// Call it from ConnectionHandler::handle_open(). That handler gets no further call.

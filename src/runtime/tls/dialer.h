@@ -17,6 +17,7 @@ class Dialer final : public ConnectionHandler, public std::enable_shared_from_th
     std::function<void(Connection&)> handle_close;
     /// Reports why a connection or an attempt ended, unless the reason equals the previous one.
     std::function<void(const std::string& reason)> handle_failure;
+    std::function<void(ByteView message)> handle_telemetry = [](ByteView) {};
   };
 
   /// Throws InputError if address is malformed.
@@ -32,6 +33,7 @@ class Dialer final : public ConnectionHandler, public std::enable_shared_from_th
   void schedule_retry(const std::string& reason);
   void handle_open(Connection& connection) override;
   void handle_message(Connection& connection, ByteView message) override;
+  void handle_telemetry(Connection& /*connection*/, ByteView message) override { callbacks_.handle_telemetry(message); }
   void handle_close(Connection& connection, const std::string& reason) override;
 
   LocalNode& node_;

@@ -11,7 +11,7 @@ namespace twinrender {
 
 /// A receiver ignores other values, so that a later version can add types. A subclass of Connection defines the payload
 /// of an extension frame.
-enum class FrameType : std::uint8_t { hello, message, heartbeat, extension };
+enum class FrameType : std::uint8_t { hello, message, heartbeat, extension, telemetry };
 
 inline constexpr std::size_t frame_header_size = 5;
 

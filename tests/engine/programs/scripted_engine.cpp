@@ -100,6 +100,13 @@ int main(int /*argc*/, char** argv) {  // NOLINT(bugprone-exception-escape): an 
       request_count = 0;
       has_been_reset = true;
     }
+    if (behavior == "emit_cues" && request.tick % 2 == 1) {
+      const std::vector<std::uint8_t> data(cue_data_size_max / 2, request.tick);
+      // The third exceeds the limit.
+      for (std::uint64_t id = 1; id <= 3; ++id) {
+        twinrender_engine_add_cue(engine, id, data.data(), data.size());
+      }
+    }
     if (++incomplete_count < frames_in_flight_max && behavior == "pipeline") {
       continue;
     }

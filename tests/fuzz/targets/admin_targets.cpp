@@ -98,8 +98,8 @@ bool run_status_input(ByteView input) {
   if (logic || edge) {
     const ClusterConfig config{.logic_nodes = {{}}, .edges = {{}}};
     ClusterView view;
-    std::ignore = view.update_view(1, config, {{}}, {{EdgeStatus{}}});
-    std::ignore = format_json(view.update_view(2, config, {{logic}}, {{edge}}));
+    std::ignore = view.update_view(1, config, {{}}, {{EdgeStatus{}}}, {});
+    std::ignore = format_json(view.update_view(2, config, {{logic}}, {{edge}}, {}));
   }
   return edge.has_value();
 }
@@ -108,7 +108,6 @@ std::vector<Bytes> create_status_seeds() {
   EdgeStatus edge;
   edge.connected_feed_node_ids = {1};
   edge.token_key_ids = {1};
-  edge.recent_attempts.emplace_back().summary.switched_after = 5ms;
   const LogicStatus logic{.consensus = {.is_ready_leader = true}, .members = {{1, "a:1"}}, .sites = {{"s1"}}};
   std::vector<Bytes> seeds;
   for (const std::string& text :

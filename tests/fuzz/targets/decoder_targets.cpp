@@ -102,7 +102,7 @@ std::vector<Bytes> create_decoders_seeds() {
                                                          .site_changes = {RemoveSiteCommand{"a"}},
                                                          .history_id = HistoryId{.earlier_restores = {{1, 2, 3}}}})));
   seeds.push_back(encode_message(HandshakeReply{.attach = AttachReply{1, Admission{.site_id = "a"}}}));
-  seeds.push_back(encode_message(UplinkMessage(AttemptSummary{.flicker = 0.5F})));
+  seeds.push_back(encode_message(UplinkMessage(SessionReports{{{.attempt = AttemptSummary{.flicker = 0.5F}}}})));
   seeds.push_back(encode_message(PeerMessage{"logic-1:1", 2, RelayRequest{6, 1, {2, 2}, 1}}));
   const EntryBatch batch{{1, 1}, {{2, EntryKind::command, commands}}};
   seeds.push_back(encode_message(PeerMessage{"logic-2:1", 2, RelayedAppendRequest{1, {batch, 1}}}));

@@ -1,5 +1,6 @@
 // Each target runs real clients, edges and logic nodes, and lets the input alter the messages of one channel.
 #include "daemon/status_json.h"
+#include "daemon/telemetry/event_json.h"
 #include "fuzz/fuzz_target.h"
 #include "fuzz/targets/packet_cipher.h"
 #include "logic/consensus/peer_messages.h"
@@ -92,11 +93,13 @@ class NetworkScript {
     }
   }
 
-  /// The edge's log and status carry what clients report, and `status` parses it again.
+  /// The edge's log and the timeline carry what clients report.
   void check_reported_attempts() {
     for (std::size_t index = 0; index < edge_count; ++index) {
-      for (const ReportedAttempt& attempt : cluster_.get_edge(index).take_reported_attempts()) {
-        std::ignore = nlohmann::json::parse(format_json(attempt)).get<ReportedAttempt>();
+      for (const ReceivedReports& reports : cluster_.get_edge(index).take_received_reports()) {
+        for (const SessionEvent& event : reports.events) {
+          std::ignore = nlohmann::json::parse(format_json(describe_event(event)));
+        }
       }
     }
   }
@@ -225,7 +228,7 @@ std::vector<Bytes> create_uplink_seeds() {
       {update, last_update, InputBatch{1, {payload, payload}}, PoseHistory{{{}, {}}},
        ResendRequest{{{update.request}, {last_update.request, 1}}, 1h, 0, 255}, StreamRelease{true}, PathChallenge{1},
        FrameFeedback{{20, 20, 21, 0}}, FrameFeedback{{0, 0, 0, 20}}, SecondRequest{20},
-       AttemptSummary{.epoch = 2, .source_site_id = "\xFF", .switched_after = 1s, .flicker = 1}});
+       SessionReports{{{1, -1h, AttemptSummary{.epoch = 2, .source_site_id = "\xFF", .switched_after = 1s, .flicker = 1}}, {2, 1h, {}, Freeze{FreezeCause::network, 3}, "\xFF"}}}});
 }
 
 std::vector<Bytes> create_downlink_seeds() {

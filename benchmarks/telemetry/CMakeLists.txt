@@ -1,0 +1,3 @@
+add_executable(telemetry_benchmark telemetry_benchmark.cpp)
+target_include_directories(telemetry_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(telemetry_benchmark PRIVATE twinrender_runner)

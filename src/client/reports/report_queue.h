@@ -1,0 +1,53 @@
+#pragma once
+
+#include "client/transport/stream.h"
+
+namespace twinrender {
+
+/// Delivers the client's attempts and freezes to its session's timeline. It repeats each through the current source
+/// until a logic node has stored it, so neither a lost datagram nor an edge's failure loses one.
+class ReportQueue {
+ public:
+  /// In these three, source may be null.
+  void report_attempt(TimePoint start_time, const AttemptSummary& summary, Stream* source);
+  /// Call it before record_frame() for the frame that ends freeze.
+  void report_freeze(TimePoint end_time, const Freeze& freeze, Stream* source);
+  void handle_timeout(TimePoint now, Stream* source) {
+    if (!pending_.empty() && source != nullptr) {
+      repeat_reports(now, *source);
+    }
+  }
+  /// Call it for each displayed frame.
+  void record_frame(const Stream& source) {
+    if (std::exchange(displayed_epoch_, source.get_stream_epoch()) != source.get_stream_epoch()) {
+      displayed_site_id_ = source.get_site().id;
+    }
+  }
+
+ private:
+  struct PendingReport {
+    SessionReport report;
+    std::size_t encoded_size = 0;
+    StreamEpoch first_epoch = 0;  ///< Of the first instance to which it was sent, or 0.
+  };
+
+  /// Returns true if the next message would reach report. A full queue drops its oldest report, which the timeline
+  /// shows as a gap in the sequence.
+  [[nodiscard]] bool add_report(SessionReport report, const Stream* source);
+  void discard_stored_reports(const Stream& source);
+  [[nodiscard]] std::size_t count_message_reports() const;
+  [[nodiscard]] SessionReports create_message(const Stream& source);
+  void repeat_reports(TimePoint now, Stream& source);
+
+  std::vector<PendingReport> pending_;
+  StreamEpoch displayed_epoch_ = 0;
+  ReportSequence last_sequence_ = 0;
+  /// The last message ended with this report, and went to this instance.
+  ReportSequence sent_sequence_ = 0;
+  StreamEpoch sent_epoch_ = 0;
+  /// Of the first timeout after the last message.
+  std::optional<TimePoint> send_time_;
+  std::string displayed_site_id_;
+};
+
+}  // namespace twinrender

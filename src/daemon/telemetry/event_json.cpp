@@ -1,0 +1,32 @@
+#include "daemon/telemetry/event_json.h"
+
+#include "daemon/status_json.h"
+
+namespace twinrender {
+
+nlohmann::json describe_event(const SessionEvent& event) {
+  const SessionReport& report = event.report;
+  nlohmann::json fields = nlohmann::json::object();
+  if (report.attempt) {
+    fields = *report.attempt;
+  } else if (report.freeze) {
+    fields = {{"kind", "freeze"},
+              {"cause", get_name(report.freeze->cause)},
+              {"missed_refresh_count", report.freeze->missed_refresh_count},
+              {"freeze", to_seconds(get_tick_duration(report.freeze->missed_refresh_count))},
+              {"frozen_site_id", report.frozen_site_id}};
+  }
+  fields["session_id"] = event.session_id.get_value();
+  fields["account_id"] = event.account_id;
+  return fields;
+}
+
+nlohmann::json describe_stored_event(const SessionEvent& event) {
+  nlohmann::json fields = describe_event(event);
+  fields.update({{"unix_s", to_seconds(event.report.start_time)},
+                 {"session_id", std::to_string(event.session_id.get_value())},
+                 {"account_id", std::to_string(event.account_id)}});
+  return fields;
+}
+
+}  // namespace twinrender

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "edge/instance_record.h"
+#include "edge/worker_context.h"
+#include "protocol/burst_allowance.h"
+
+namespace twinrender {
+
+/// Validates and limits the reports of one instance's client, and passes them to the edge's host until it confirms
+/// their storage.
+class ReportReceiver {
+ public:
+  /// clock_offset is the client's clock minus the edge's.
+  void handle_reports(TimePoint now, SessionReports message, Duration clock_offset, const InstanceRecord& record,
+                      WorkerContext& context);
+  /// See StreamStatus::stored_report_sequence.
+  [[nodiscard]] ReportSequence get_stored_sequence(TimePoint now) const {
+    return now < confirmation_end_time_ ? stored_sequence_->load() : 0;
+  }
+
+ private:
+  /// Each report becomes a log line, so a client may report one attempt per interval after an initial burst.
+  static constexpr Duration attempt_interval = 250ms;
+  static constexpr int attempt_burst_count = 16;
+
+  /// Returns false if report exceeds the rate limit. The client then repeats it.
+  [[nodiscard]] bool try_accept_report(TimePoint now, const SessionReport& report);
+  void correct_freeze(TimePoint now, Freeze& freeze, const EdgeView& view);
+
+  TimePoint confirmation_end_time_ = distant_past;
+  std::shared_ptr<std::atomic<ReportSequence>> stored_sequence_ = std::make_shared<std::atomic<ReportSequence>>();
+  ReportSequence received_sequence_ = 0;
+  std::vector<SessionEvent> unconfirmed_events_;
+  TimePoint forward_time_ = distant_past;
+  BurstAllowance allowance_{attempt_burst_count * attempt_interval};
+  /// The reported freezes, end to end, last until then.
+  TimePoint freeze_end_time_ = distant_past;
+};
+
+}  // namespace twinrender

@@ -1,0 +1,1 @@
+twinrender_add_test(cues twinrender_simulator twinrender_creatures)

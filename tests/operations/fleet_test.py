@@ -1,0 +1,110 @@
+"""Edges that have no table: they take their identity from flags or the environment."""
+
+import json
+import socket
+import time
+import unittest
+
+from cluster_fixture import SITE_SPACING_DEGREES, TIMEOUT_S, request_api, wait_until
+from process_fixture import ADMIN_PORT_OFFSET, ProcessFixture
+
+
+class FleetTest(ProcessFixture):
+    def start_fleet(self) -> None:
+        """Starts one logic node and the edges a-0 and b-0."""
+        self.site_ids = []
+        self.start_cluster([1])
+        self.config_path.write_text(f"{self.config_path.read_text()}\n[edge_defaults]\nmax_sessions = 17\n")
+        self.start_edge("a-0")
+        self.start_edge("b-0")
+
+    def start_edge(self, site_id: str) -> None:
+        """Those of site a get flags, and the others variables."""
+        self.site_ids.append(site_id)
+        port = self.get_port(site_id)
+        settings = {"site": site_id, "latitude": "0", "longitude": str(SITE_SPACING_DEGREES * (site_id[0] != "a")),
+                    "address": f"{self.host}:{port}", "admin-address": f"{self.host}:{port + ADMIN_PORT_OFFSET}"}
+        flags = [f"--{key}={value}" for key, value in settings.items() if site_id[0] == "a"]
+        variables = {f"TWINRENDER_{key.upper().replace('-', '_')}": value
+                     for key, value in settings.items() if not flags}
+        self.start_process(site_id, "edge", "--config", self.config_path, *flags, **variables)
+        self.wait_until_ready(site_id)
+
+    def list_directory_ids(self) -> list[str]:
+        return [site["id"] for site in self.get_node_status(1)["sites"]]
+
+    def test_rolling_upgrade_replaces_every_edge_three_times_under_new_ids(self) -> None:
+        self.start_fleet()
+        config_text = self.config_path.read_text()
+        _, url = self.start_dashboard()
+        players = self.start_players()
+        self.wait_for_service(players)
+        for generation in (1, 2, 3):
+            for site in "ab":
+                self.start_edge(f"{site}-{generation}")
+                predecessor = self.processes[f"{site}-{generation - 1}"]
+                predecessor.terminate()
+                self.assertEqual(predecessor.wait(TIMEOUT_S), 0)
+            expected_ids = [f"a-{generation}", f"b-{generation}"]
+            self.assertEqual(self.list_directory_ids(), expected_ids)
+            self.wait_for_players(expected_ids[0])
+            wait_until(lambda: [site["id"] for site in request_api(url, "api/cluster")["sites"]] == expected_ids)
+        self.wait_for_service(players)
+        self.assertEqual(list(self.get_statuses("edges")), ["a-3", "b-3"])
+        self.assertLessEqual(self.get_statistic("a-3", "capacity"), 17)
+        client_sites = json.loads(self.run_command("client-settings"))["sites"]
+        self.assertEqual([site["id"] for site in client_sites], expected_ids)
+        self.assertEqual(self.config_path.read_text(), config_text)
+
+    def test_commands_reach_edges_without_a_table_while_another_is_down(self) -> None:
+        self.start_fleet()
+        self.start_edge("b-1")
+        _, url = self.start_dashboard()
+        self.kill_processes("b-0")
+        self.assertRegex(self.run_command("status", expected_statuses=(1,)), r"\nb-0 +unreachable")
+        wait_until(lambda: [site["state"] for site in request_api(url, "api/cluster")["sites"]]
+                   == ["ready", "unreachable", "ready"])
+        self.assertIn("skipped a node that is down", self.run_command("keys", "rotate"))
+        self.run_command("keys", "reload")
+        for site_id in ("a-0", "b-1"):
+            self.assertEqual(len(self.get_node_status(site_id)["token_key_ids"]), 2)
+        self.assertIn("paused on 2 edges", self.run_command("migrations", "pause"))
+        self.assertIn("a-0 is empty", self.run_command("drain", "a-0"))
+        self.kill_processes(1)
+        wait_until(lambda: [site["state"] for site in request_api(url, "api/cluster")["sites"]]
+                   == ["draining", "unreachable", "not ready"])
+
+    def test_edge_flags_are_validated_like_a_table(self) -> None:
+        self.write_config([1])
+        position: list[object] = ["--latitude", 0, "--longitude", 0]
+        cases: dict[str, list[object]] = {
+            "flags: latitude is 91": ["--site", "c", "--address", "127.0.0.1:1", "--latitude", 91, "--longitude", 0],
+            "requires": ["--site", "c", "--address", "127.0.0.1:1"],
+            "also has site_id=a": ["--site", "a", "--address", "127.0.0.1:1", *position],
+            "no [[edge]] table": ["--site", "c"],
+        }
+        for message, arguments in cases.items():
+            self.assertIn(message, self.run_command("edge", *arguments, expected_statuses=(2,)))
+        self.site_ids = []
+        self.write_config([1])
+        self.config_path.write_text(f"{self.config_path.read_text()}\n[edge_defaults]\nmax_session = 1\n")
+        self.assertRegex(self.run_command("config", "validate", expected_statuses=(2,)), r"toml:\d+: unknown key")
+
+    def test_status_waits_once_for_all_silent_edges(self) -> None:
+        edge_count = 3000
+        listener = self.enterContext(socket.create_server((self.host, 0), backlog=1))
+        self.site_ids = []
+        self.write_config([1])
+        self.run_command("keys", "generate")
+        with open(self.config_path, "a") as file:
+            for index in range(edge_count):
+                file.write(f'[[edge]]\nsite_id = "{index}"\nlatitude = 0\nlongitude = 0\naddress = "{self.host}:'
+                           f'{1 + index}"\nadmin_address = "{self.host}:{listener.getsockname()[1]}"\n')
+        start_s = time.monotonic()
+        self.assertEqual(self.run_command("status", expected_statuses=(1,)).count("is unreachable"), edge_count + 1)
+        # It takes 3 s, and would take 47 s with 128 queries at a time.
+        self.assertLess(time.monotonic() - start_s, 30)
+
+
+if __name__ == "__main__":
+    unittest.main()

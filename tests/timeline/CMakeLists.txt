@@ -1,0 +1,1 @@
+twinrender_add_test(timeline twinrender_daemon twinrender_simulator)

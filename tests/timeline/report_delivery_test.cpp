@@ -1,0 +1,93 @@
+// A client's reports on their way to the edges' hosts, in the simulator.
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "support/session_events.h"
+#include "support/simulated_street.h"
+
+namespace twinrender {
+namespace {
+
+using testing::ElementsAre;
+
+class ReportDelivery : public testing::Test {
+ protected:
+  static Scenario create_scenario() {
+    Scenario scenario = create_street(2, 60);
+    add_player(scenario, 0, 0);
+    return scenario;
+  }
+
+  /// Returns the freezes of at least missed_count_min refreshes that the site has received since the last call.
+  std::vector<SessionReport> take_freezes(std::string_view site_id, std::uint32_t missed_count_min = 1) {
+    std::vector<SessionReport> reports;
+    for (const SessionEvent& event : take_new_events(cluster.get_site(site_id).get_node())) {
+      sequences.insert(event.report.sequence);
+      if (event.report.freeze && event.report.freeze->missed_refresh_count >= missed_count_min) {
+        reports.push_back(event.report);
+      }
+    }
+    return reports;
+  }
+
+  /// Freezes the picture, and drops every datagram that may carry the report.
+  void freeze_without_report() {
+    cluster.advance_time(3s);
+    cluster.get_player("p1").cut_radio(150ms);
+    cluster.advance_time(140ms);
+    const std::uint64_t frame_count = cluster.get_player_counters().frame_count;
+    cluster.set_datagram_filter([&](const RadioDatagram& datagram) {
+      return datagram.direction == LinkDirection::downlink || cluster.get_player_counters().frame_count == frame_count;
+    });
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.get_player_counters().frame_count > frame_count + 1; }, 1s));
+    cluster.set_datagram_filter(nullptr);
+    ASSERT_THAT(take_freezes("s1", 5), ElementsAre());
+  }
+
+  SimulatedCluster cluster{create_scenario(), get_tiny_game(), {}};
+  std::set<ReportSequence> sequences;
+};
+
+TEST_F(ReportDelivery, a_lost_report_is_repeated_and_counts_once) {
+  freeze_without_report();
+  cluster.advance_time(5s);
+  const std::vector<SessionReport> freezes = take_freezes("s1", 5);
+  ASSERT_EQ(freezes.size(), 1);
+  EXPECT_FALSE(freezes[0].is_repeated);
+  EXPECT_NEAR(to_seconds(cluster.get_site("s1").read_clock().time_since_epoch() - freezes[0].start_time), 5.2, 0.15);
+}
+
+TEST_F(ReportDelivery, an_unconfirmed_report_outlasts_its_edge) {
+  freeze_without_report();
+  cluster.get_site("s1").crash();
+  cluster.advance_time(5s);
+  const std::vector<SessionReport> freezes = take_freezes("s2", 5);
+  ASSERT_EQ(freezes.size(), 2);
+  EXPECT_TRUE(freezes[0].is_repeated);
+  EXPECT_EQ(freezes[0].freeze.value().cause, FreezeCause::network);
+  EXPECT_EQ(freezes[1].freeze.value().cause, FreezeCause::edge_failed);
+  EXPECT_EQ(freezes[1].frozen_site_id, "s1");
+  EXPECT_EQ(*sequences.rbegin(), sequences.size());
+}
+
+TEST_F(ReportDelivery, a_confirmed_report_is_not_repeated_to_the_next_edge) {
+  cluster.advance_time(3s);
+  cluster.get_site("s1").crash();
+  cluster.advance_time(5s);
+  std::ignore = take_freezes("s2");
+  EXPECT_EQ(*sequences.begin(), 2) << "the first is the join";
+}
+
+TEST_F(ReportDelivery, a_player_who_leaves_during_a_freeze_reports_it) {
+  cluster.advance_time(3s);
+  cluster.set_datagram_filter(
+      [](const RadioDatagram& datagram) { return datagram.direction == LinkDirection::uplink; });
+  cluster.advance_time(500ms);
+  cluster.get_player("p1").leave();
+  cluster.advance_time(1s);
+  EXPECT_EQ(take_freezes("s1", 20).size(), 1);
+}
+
+}  // namespace
+}  // namespace twinrender
