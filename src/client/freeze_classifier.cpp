@@ -43,7 +43,8 @@ bool FreezeClassifier::record_refresh(TimePoint display_time, const Stream* sour
   // A display that is faster than the ticks has refreshes at which no frame is due.
   if (!frame_tick && (is_new_tick_due || is_corrected)) {
     if (!std::exchange(is_frozen_, true)) {
-      evidence_ = {.is_feed_late = is_corrected};
+      evidence_ = {.is_feed_late = is_corrected,
+                   .first_epoch = source != nullptr ? source->get_stream_epoch() : StreamEpoch{}};
     }
     ++evidence_.missed_count;
     evidence_.has_edge_failed |= is_replacing_source && evidence_.missed_count <= failure_detection_refresh_count_max;
@@ -51,8 +52,10 @@ bool FreezeClassifier::record_refresh(TimePoint display_time, const Stream* sour
       examine_source(*source, due_tick);
     }
   }
-  // A stalled edge reports its delay only with the frames that end the freeze.
-  if (is_frozen_ && source != nullptr) {
+  // A stalled edge reports its delay only with the frames that end the freeze. The delay of a failed edge's replacement
+  // has not caused it.
+  if (is_frozen_ && source != nullptr &&
+      (!evidence_.has_edge_failed || source->get_stream_epoch() == evidence_.first_epoch)) {
     evidence_.is_edge_late |= source->get_status().frame_rate_max < ticks_per_second;
     for (Tick tick = std::max(previous_tick, subtract_saturated(due_tick, prediction_tick_count_max));
          tick < due_tick;) {

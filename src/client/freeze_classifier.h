@@ -31,6 +31,7 @@ class FreezeClassifier {
     bool is_edge_late = false;
     bool has_edge_failed = false;
     std::optional<TimePoint> first_reply_time;
+    StreamEpoch first_epoch = 0;  ///< Of the source at the first missed refresh.
   };
 
   void examine_source(const Stream& source, Tick due_tick);

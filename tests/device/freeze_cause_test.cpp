@@ -53,6 +53,17 @@ TEST_F(FreezeCauses, a_dead_edge_is_known_once_another_replies) {
               ElementsAre("edge_failed"));
 }
 
+TEST_F(FreezeCauses, a_late_replacement_does_not_hide_a_dead_edge) {
+  scenario.sites = create_street(2, 7).sites;
+  const auto crash_beside_stalls = [](SimulatedCluster& cluster) {
+    cluster.get_site("s1").crash();
+    for (Duration time = 2s; time < 3s; time += 30ms) {
+      cluster.schedule_at(time, [&] { cluster.get_site("s2").stall(28ms); });
+    }
+  };
+  EXPECT_THAT(list_causes(crash_beside_stalls), testing::Contains("edge_failed"));
+}
+
 TEST_F(FreezeCauses, a_loss_that_outlasts_the_instance_is_still_the_network) {
   scenario = create_street(2, 12);
   add_player(scenario, 0, 0);
