@@ -23,8 +23,8 @@ All but the last were rejected on paper, by these cases.
 | Ids, repeated until the client reports a later *displayed* tick | 2: the twin forgets its cue of T when the client displays the source's T, which lacks it |
 | Ids, repeated until the client has *decoded* a frame of this stream that carried them | 3, unless the renderer derives the cue from the state |
 
-The last needs no new uplink field, since `DecoderFeedback::decoded_tick` exists. A cue counts as confirmed by a tick *above* the newest
-that was sent when it was first carried. That costs one more repetition, and covers case 4.
+The last needs no new uplink field, since `DecoderFeedback::decoded_tick` exists. Second renderings have their own
+reference chain and no retransmission, so they carry no cues, which covers case 4.
 
 Case 3 cannot be solved in the service, since edges hold nothing that outlasts them and the log does not see renderers. So the edge
 removes repeated ids, which makes it free for a renderer to emit a cue in every frame for 3 s. The stand-in game does that.

@@ -38,8 +38,8 @@ toml::table make_logic_table(const LogicConfig& node, const std::filesystem::pat
                         {"data_directory", format_path(node.data_directory, config_directory)},
                         {"snapshot_interval_entry_count", to_integer(node.snapshot_interval_entry_count)},
                         {"apply_thread_count", to_integer(node.apply_thread_count)},
-{"timeline_retention_s", node.timeline_retention_s},
-{"timeline_memory_mib", to_integer(node.timeline_memory_mib)}});
+                        {"timeline_retention_s", node.timeline_retention_s},
+                        {"timeline_memory_mib", to_integer(node.timeline_memory_mib)}});
   if (!node.backend_address.empty()) {
     table.insert("backend_address", node.backend_address);
   }

@@ -31,8 +31,9 @@ std::vector<FrameCue> copy_cues(Tick tick, std::span<const Cue> cues) {
 }
 
 void CueSender::add_cues(std::vector<FrameCue> cues) {
-  std::erase_if(backlog_,
-                [&](const UnconfirmedCue& entry) { return entry.carried_tick && *entry.carried_tick < decoded_tick_; });
+  std::erase_if(backlog_, [&](const UnconfirmedCue& entry) {
+    return entry.carried_tick && *entry.carried_tick <= decoded_tick_;
+  });
   for (FrameCue& cue : cues) {
     if (emitted_ids_.try_insert(cue.id)) {
       backlog_.push_back({std::move(cue)});
@@ -46,7 +47,7 @@ void CueSender::add_cues(std::vector<FrameCue> cues) {
   backlog_.erase(backlog_.begin(), first);
 }
 
-std::vector<FrameCue> CueSender::list_carried_cues() {
+std::vector<FrameCue> CueSender::list_carried_cues(Tick tick) {
   std::vector<FrameCue> cues;
   std::size_t size = 0;
   for (UnconfirmedCue& entry : backlog_) {
@@ -54,7 +55,7 @@ std::vector<FrameCue> CueSender::list_carried_cues() {
     if (size > carried_cue_size_max) {
       break;
     }
-    entry.carried_tick = entry.carried_tick.value_or(newest_tick_);
+    entry.carried_tick = entry.carried_tick.value_or(tick);
     cues.push_back(entry.cue);
   }
   return cues;

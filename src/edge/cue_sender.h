@@ -18,31 +18,30 @@ class CueSender {
   static constexpr std::size_t backlog_size_max = 8 * carried_cue_size_max;
 
   void record_decoded_tick(Tick tick) { decoded_tick_ = std::max(decoded_tick_, tick); }
-  /// Replaces header.cues, which the renderer has emitted, by those that the frame must carry. Call it for every frame.
+  /// Replaces header.cues, which the renderer has emitted, by those that the frame must carry. A second rendering has
+  /// none.
   void exchange_cues(FrameHeader& header) {
     if (header.is_second_rendering) {
       header.cues.clear();
       return;
     }
-    newest_tick_ = std::max(newest_tick_, header.tick);
     if (!header.cues.empty() || !backlog_.empty()) {
       add_cues(std::exchange(header.cues, {}));
-      header.cues = list_carried_cues();
+      header.cues = list_carried_cues(header.tick);
     }
   }
 
  private:
   struct UnconfirmedCue {
     FrameCue cue;
-    /// Every frame of a later tick carries it. That of this tick may also exist in an earlier rendering without it.
+    /// Every first rendering from this tick on carries it.
     std::optional<Tick> carried_tick;
   };
 
   void add_cues(std::vector<FrameCue> cues);
-  [[nodiscard]] std::vector<FrameCue> list_carried_cues();
+  [[nodiscard]] std::vector<FrameCue> list_carried_cues(Tick tick);
 
   Tick decoded_tick_ = 0;
-  Tick newest_tick_ = 0;
   std::vector<UnconfirmedCue> backlog_;  ///< Oldest first.
   RecentCueIds emitted_ids_;
 };

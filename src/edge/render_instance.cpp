@@ -205,7 +205,7 @@ bool RenderInstance::send_completed_frame(TimePoint now, TimePoint start_time) {
     const MutableByteView payload = pipeline_.encode_payload(now, *frame, [&] {
       const Duration work_time = get_work_time();
       work_time_ms_ = work_times_.add_sample(work_time);
-      return get_status(now + work_time);
+      return create_status(now + work_time);
     });
     if (record_->is_on_trial) {
       send_status(now);
@@ -218,7 +218,7 @@ bool RenderInstance::send_completed_frame(TimePoint now, TimePoint start_time) {
   return has_sent;
 }
 
-StreamStatus RenderInstance::get_status(TimePoint now) const {
+StreamStatus RenderInstance::create_status(TimePoint now) {
   const EdgeView& view = *context_.view;
   StreamStatus status{.echoed_time = add_wrapping(echo_offset_, now.time_since_epoch()),
                       .clock = view.clock.read(now),
@@ -240,7 +240,7 @@ StreamStatus RenderInstance::get_status(TimePoint now) const {
                       .render_latency_ms = to_saturated_ms((record_->render_latency_ms + work_time_ms_) * 1ms),
                       .has_second_rendering =
                           context_.game.get_profile().has_second_rendering && context_.has_room_for_second_renderings,
-                      .stored_report_sequence = report_receiver_.get_stored_sequence(now)};
+                      .stored_report_sequence = report_receiver_.take_confirmation()};
   if (now < view.drain_deadline) {
     status.drain_remaining_ms = static_cast<std::uint32_t>((view.drain_deadline - now) / 1ms);
   }

@@ -28,7 +28,7 @@ class RenderInstance {
   bool run_second_rendering(TimePoint now, bool has_capacity);
   /// Returns false if the renderer has completed no further frame.
   bool send_completed_frame(TimePoint now) { return send_completed_frame(now, context_.host->read_work_clock()); }
-  void send_status(TimePoint now) { downlink_.send_message(get_status(now)); }
+  void send_status(TimePoint now) { downlink_.send_message(create_status(now)); }
   void send_paced_shards(TimePoint now) { downlink_.send_paced_shards(now); }
   /// Replays further past poses within the worker's ReplayBudget.
   void continue_replay() { pipeline_.continue_replay(); }
@@ -49,7 +49,7 @@ class RenderInstance {
   bool handle_inputs(TimePoint now, const InputBatch& batch, std::size_t skipped_count = 0);
   bool handle_final_inputs(const FinalInputs& inputs);
   void handle_release(const StreamRelease& release);
-  [[nodiscard]] StreamStatus get_status(TimePoint now) const;
+  [[nodiscard]] StreamStatus create_status(TimePoint now);
 
   Downlink downlink_;
   WorkerContext& context_;

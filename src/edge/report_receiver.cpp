@@ -6,6 +6,8 @@ namespace {
 /// A client with a working network has a picture within this time of a site's return, even in a crowd.
 constexpr Duration resumption_time_max = 5s;
 constexpr Duration report_age_max = 24h;
+/// If all are lost, the client repeats its report.
+constexpr int confirmation_count_max = 4;
 
 /// Computes with wraparound, since a client's timestamp may hold any value.
 TimePoint convert_client_time(TimePoint now, Duration client_time, Duration clock_offset) {
@@ -27,7 +29,7 @@ void truncate_site_ids(SessionReport& report) {
 
 void ReportReceiver::handle_reports(TimePoint now, SessionReports message, Duration clock_offset,
                                     const InstanceRecord& record, WorkerContext& context) {
-  confirmation_end_time_ = now + 2 * report_repeat_interval;
+  confirmation_count_ = confirmation_count_max;
   std::erase_if(unconfirmed_events_,
                 [&](const SessionEvent& event) { return event.report.sequence <= *stored_sequence_; });
   const std::size_t repeated_count = unconfirmed_events_.size();
@@ -35,7 +37,7 @@ void ReportReceiver::handle_reports(TimePoint now, SessionReports message, Durat
     if (report.sequence <= received_sequence_) {
       continue;
     }
-    if (!try_accept_report(now, report)) {
+    if ((message.is_continuation && report.sequence != received_sequence_ + 1) || !try_accept_report(now, report)) {
       break;
     }
     received_sequence_ = report.sequence;

@@ -13,9 +13,14 @@ class ReportReceiver {
   /// clock_offset is the client's clock minus the edge's.
   void handle_reports(TimePoint now, SessionReports message, Duration clock_offset, const InstanceRecord& record,
                       WorkerContext& context);
-  /// See StreamStatus::stored_report_sequence.
-  [[nodiscard]] ReportSequence get_stored_sequence(TimePoint now) const {
-    return now < confirmation_end_time_ ? stored_sequence_->load() : 0;
+  /// Returns the next status's StreamStatus::stored_report_sequence.
+  [[nodiscard]] ReportSequence take_confirmation() {
+    if (confirmation_count_ == 0) {
+      return 0;
+    }
+    const ReportSequence sequence = *stored_sequence_;
+    confirmation_count_ -= sequence == received_sequence_ ? 1 : 0;
+    return sequence;
   }
 
  private:
@@ -27,7 +32,7 @@ class ReportReceiver {
   [[nodiscard]] bool try_accept_report(TimePoint now, const SessionReport& report);
   void correct_freeze(TimePoint now, Freeze& freeze, const EdgeView& view);
 
-  TimePoint confirmation_end_time_ = distant_past;
+  int confirmation_count_ = 0;  ///< Of the statuses that will yet confirm received_sequence_.
   std::shared_ptr<std::atomic<ReportSequence>> stored_sequence_ = std::make_shared<std::atomic<ReportSequence>>();
   ReportSequence received_sequence_ = 0;
   std::vector<SessionEvent> unconfirmed_events_;

@@ -32,11 +32,13 @@ struct SessionReport {
   }
 };
 
-/// The oldest reports that StreamStatus::stored_report_sequence has not confirmed, in ascending order.
+/// Consecutive reports that StreamStatus::stored_report_sequence has not confirmed.
 struct SessionReports {
   std::vector<SessionReport> reports;
+  /// They do not start with the oldest, so an instance that lacks their predecessor ignores them.
+  bool is_continuation = false;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.reports); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.reports, self.is_continuation); }
 };
 
 /// One row of a timeline.

@@ -278,7 +278,7 @@ struct StreamStatus {
   bool has_second_rendering = false;
   /// The time until the deadline of the edge's drain, at which it may exit. 0 without one, or after it.
   std::uint32_t drain_remaining_ms = 0;
-  /// A logic node has stored the client's reports up to this one. It is 0 unless the client has recently sent any.
+  /// A logic node has stored the client's reports up to this one. Only a few statuses after a report have it.
   ReportSequence stored_report_sequence = 0;
 
   [[nodiscard]] bool is_preparing() const { return phase == StreamPhase::loading || phase == StreamPhase::warming_up; }

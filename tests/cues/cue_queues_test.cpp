@@ -35,19 +35,18 @@ TEST(CueSender, frames_carry_a_cue_until_one_of_them_is_decoded) {
   CueSender sender;
   EXPECT_THAT(send_frame(sender, 10, {7}), ElementsAre(7));
   EXPECT_THAT(send_frame(sender, 11, {7, 8}), ElementsAre(7, 8));
-  sender.record_decoded_tick(11);
+  sender.record_decoded_tick(10);
   EXPECT_THAT(send_frame(sender, 12, {7, 8}), ElementsAre(8));
-  sender.record_decoded_tick(12);
+  sender.record_decoded_tick(11);
   EXPECT_THAT(send_frame(sender, 13, {7, 8}), IsEmpty());
 }
 
-TEST(CueSender, a_frame_that_was_sent_before_a_second_rendering_does_not_confirm_its_cue) {
+TEST(CueSender, a_second_rendering_has_no_cues) {
   CueSender sender;
-  send_frame(sender, 10, {});
-  send_frame(sender, 11, {});
-  EXPECT_THAT(send_frame(sender, 10, {7}), ElementsAre(7));
-  sender.record_decoded_tick(11);
-  EXPECT_THAT(send_frame(sender, 12, {}), ElementsAre(7));
+  FrameHeader header{.tick = 10, .is_second_rendering = true, .cues = {{7, 10}}};
+  sender.exchange_cues(header);
+  EXPECT_THAT(header.cues, IsEmpty());
+  EXPECT_THAT(send_frame(sender, 11, {}), IsEmpty());
 }
 
 TEST(CueSender, cues_wait_for_room_in_a_frame_and_the_backlog_drops_its_oldest) {
@@ -57,7 +56,7 @@ TEST(CueSender, cues_wait_for_room_in_a_frame_and_the_backlog_drops_its_oldest) 
   }
   EXPECT_THAT(send_frame(sender, 63, {63}, cue_data_size_max), ElementsAre(2, 3, 4, 5, 6, 7, 8));
   sender.record_decoded_tick(63);
-  EXPECT_EQ(send_frame(sender, 64, {}).front(), 8);
+  EXPECT_EQ(send_frame(sender, 64, {}).front(), 9);
 }
 
 TEST(CueQueue, a_switch_releases_a_cue_once_whichever_twin_has_rendered_it_first) {

@@ -79,6 +79,25 @@ TEST_F(ReportDelivery, a_confirmed_report_is_not_repeated_to_the_next_edge) {
   EXPECT_EQ(*sequences.begin(), 2) << "the first is the join";
 }
 
+TEST_F(ReportDelivery, no_report_is_lost_or_doubled_on_a_lossy_radio) {
+  cluster.advance_time(3s);
+  int datagram_count = 0;
+  cluster.set_datagram_filter([&](const RadioDatagram&) { return ++datagram_count % 23 > 12; });
+  cluster.advance_time(10s);
+  cluster.set_datagram_filter(nullptr);
+  cluster.advance_time(10s);
+  std::size_t counted_count = 0;
+  for (const auto& site : cluster.get_sites()) {
+    for (const SessionEvent& event : take_new_events(site->get_node())) {
+      sequences.insert(event.report.sequence);
+      counted_count += event.report.is_repeated ? 0 : 1;
+    }
+  }
+  ASSERT_GT(sequences.size(), 10);
+  EXPECT_EQ(*sequences.rbegin(), sequences.size());
+  EXPECT_LE(counted_count, sequences.size());
+}
+
 TEST_F(ReportDelivery, a_player_who_leaves_during_a_freeze_reports_it) {
   cluster.advance_time(3s);
   cluster.set_datagram_filter(

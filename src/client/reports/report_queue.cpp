@@ -3,27 +3,28 @@
 namespace twinrender {
 namespace {
 
-/// A larger message would delay the requests on a slow uplink. A single report may exceed it.
-constexpr std::size_t message_size_max = 256;
+/// A message of this size takes no further report, which would delay the requests on a slow uplink.
+constexpr std::size_t full_message_size = 200;
 
 }  // namespace
 
 void ReportQueue::report_attempt(TimePoint start_time, const AttemptSummary& summary, Stream* source) {
   // A session's last attempts are reported as it closes, when no timeout follows.
-  if (add_report({.start_time = start_time.time_since_epoch(), .attempt = summary}, source)) {
-    source->send_repeatedly(create_message(*source));
+  if (const auto message = add_report({.start_time = start_time.time_since_epoch(), .attempt = summary}, source)) {
+    source->send_repeatedly(*message);
   }
 }
 
 void ReportQueue::report_freeze(TimePoint end_time, const Freeze& freeze, Stream* source) {
   const TimePoint start_time = end_time - get_tick_duration(freeze.missed_refresh_count);
-  if (add_report({.start_time = start_time.time_since_epoch(), .freeze = freeze, .frozen_site_id = displayed_site_id_},
-                 source)) {
-    source->send_message(create_message(*source));
+  if (const auto message = add_report(
+          {.start_time = start_time.time_since_epoch(), .freeze = freeze, .frozen_site_id = displayed_site_id_},
+          source)) {
+    source->send_message(*message);
   }
 }
 
-bool ReportQueue::add_report(SessionReport report, const Stream* source) {
+std::optional<SessionReports> ReportQueue::add_report(SessionReport report, const Stream* source) {
   if (source != nullptr) {
     discard_stored_reports(*source);
   }
@@ -31,36 +32,41 @@ bool ReportQueue::add_report(SessionReport report, const Stream* source) {
     pending_.erase(pending_.begin());
   }
   report.sequence = ++last_sequence_;
-  const std::size_t encoded_size = encode_message(UplinkMessage(SessionReports{{report}})).size();
-  pending_.push_back({std::move(report), encoded_size});
-  return source != nullptr && count_message_reports() == pending_.size();
+  pending_.push_back({std::move(report)});
+  if (source == nullptr) {
+    return std::nullopt;
+  }
+  if (pending_.size() == 1 || source->get_stream_epoch() != sent_epoch_) {
+    return create_message(*source, 0);
+  }
+  return sent_sequence_ + 1 == last_sequence_ ? std::optional(create_message(*source, pending_.size() - 1))
+                                              : std::nullopt;
 }
 
 void ReportQueue::discard_stored_reports(const Stream& source) {
-  std::erase_if(pending_, [&](const PendingReport& pending) {
+  const auto is_stored = [&](const PendingReport& pending) {
     return pending.report.sequence <= source.get_status().stored_report_sequence;
-  });
-}
-
-std::size_t ReportQueue::count_message_reports() const {
-  std::size_t count = 1;
-  for (std::size_t size = pending_.front().encoded_size;
-       count < pending_.size() && size + pending_[count].encoded_size <= message_size_max; ++count) {
-    size += pending_[count].encoded_size;
+  };
+  if (std::erase_if(pending_, is_stored) > 0) {
+    wait_start_time_.reset();
   }
-  return count;
 }
 
-SessionReports ReportQueue::create_message(const Stream& source) {
+SessionReports ReportQueue::create_message(const Stream& source, std::size_t first_index) {
   sent_epoch_ = source.get_stream_epoch();
-  send_time_.reset();
-  SessionReports message;
-  for (PendingReport& pending : std::span(pending_).first(count_message_reports())) {
+  SessionReports message{.is_continuation = first_index > 0};
+  if (!message.is_continuation) {
+    wait_start_time_.reset();
+  }
+  for (PendingReport& pending : std::span(pending_).subspan(first_index)) {
     pending.first_epoch = pending.first_epoch == 0 ? sent_epoch_ : pending.first_epoch;
     pending.report.is_repeated = pending.first_epoch != sent_epoch_;
     message.reports.push_back(pending.report);
+    sent_sequence_ = pending.report.sequence;
+    if (encode_message(UplinkMessage(message)).size() >= full_message_size) {
+      break;
+    }
   }
-  sent_sequence_ = message.reports.back().sequence;
   return message;
 }
 
@@ -69,11 +75,11 @@ void ReportQueue::repeat_reports(TimePoint now, Stream& source) {
   if (pending_.empty()) {
     return;
   }
-  send_time_ = send_time_.value_or(now);
+  const TimePoint wait_start_time = wait_start_time_.emplace(wait_start_time_.value_or(now));
   // A silent source gets no repetition.
-  const bool is_overdue = source.get_receive_time() >= *send_time_ + report_repeat_interval;
+  const bool is_overdue = source.get_receive_time() >= wait_start_time + report_repeat_interval;
   if (is_overdue || source.get_stream_epoch() != sent_epoch_ || pending_.front().report.sequence > sent_sequence_) {
-    source.send_message(create_message(source));
+    source.send_message(create_message(source, 0));
   }
 }
 

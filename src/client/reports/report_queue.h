@@ -27,16 +27,15 @@ class ReportQueue {
  private:
   struct PendingReport {
     SessionReport report;
-    std::size_t encoded_size = 0;
     StreamEpoch first_epoch = 0;  ///< Of the first instance to which it was sent, or 0.
   };
 
-  /// Returns true if the next message would reach report. A full queue drops its oldest report, which the timeline
-  /// shows as a gap in the sequence.
-  [[nodiscard]] bool add_report(SessionReport report, const Stream* source);
+  /// Returns the message to send at once, unless earlier reports have yet to be sent to source. A full queue drops its
+  /// oldest report, which the timeline shows as a gap in the sequence.
+  [[nodiscard]] std::optional<SessionReports> add_report(SessionReport report, const Stream* source);
   void discard_stored_reports(const Stream& source);
-  [[nodiscard]] std::size_t count_message_reports() const;
-  [[nodiscard]] SessionReports create_message(const Stream& source);
+  /// Returns the pending reports from first_index on that fit into one message.
+  [[nodiscard]] SessionReports create_message(const Stream& source, std::size_t first_index);
   void repeat_reports(TimePoint now, Stream& source);
 
   std::vector<PendingReport> pending_;
@@ -45,8 +44,8 @@ class ReportQueue {
   /// The last message ended with this report, and went to this instance.
   ReportSequence sent_sequence_ = 0;
   StreamEpoch sent_epoch_ = 0;
-  /// Of the first timeout after the last message.
-  std::optional<TimePoint> send_time_;
+  /// Of the first timeout after the oldest pending report was sent, or has become the oldest.
+  std::optional<TimePoint> wait_start_time_;
   std::string displayed_site_id_;
 };
 

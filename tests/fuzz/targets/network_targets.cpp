@@ -228,7 +228,9 @@ std::vector<Bytes> create_uplink_seeds() {
       {update, last_update, InputBatch{1, {payload, payload}}, PoseHistory{{{}, {}}},
        ResendRequest{{{update.request}, {last_update.request, 1}}, 1h, 0, 255}, StreamRelease{true}, PathChallenge{1},
        FrameFeedback{{20, 20, 21, 0}}, FrameFeedback{{0, 0, 0, 20}}, SecondRequest{20},
-       SessionReports{{{1, -1h, AttemptSummary{.epoch = 2, .source_site_id = "\xFF", .switched_after = 1s, .flicker = 1}}, {2, 1h, {}, Freeze{FreezeCause::network, 3}, "\xFF"}}}});
+       SessionReports{
+           {{1, -1h, AttemptSummary{.epoch = 2, .source_site_id = "\xFF", .switched_after = 1s, .flicker = 1}},
+            {2, 1h, {}, Freeze{FreezeCause::network, 3}, "\xFF"}}}});
 }
 
 std::vector<Bytes> create_downlink_seeds() {
