@@ -81,3 +81,39 @@ configure_build() {
 build_targets() {
   cmake --build build/release --parallel "$(nproc)" --target "$@"
 }
+
+# Exits if the directory $1 exists. Otherwise it changes to a scratch directory, which the script's exit removes, and
+# sets apt_options for package lists there. The script ends by renaming its result to $1.
+start_download() {
+  if [[ -d "$1" ]]; then
+    exit 0
+  fi
+  mkdir --parents build
+  scratch_directory=$(mktemp --directory "$1.XXXXXX")
+  trap 'rm -rf "$scratch_directory"' EXIT
+  cd "$scratch_directory"
+  mkdir --parents lists/partial root
+  # shellcheck disable=SC2034  # The caller uses it.
+  apt_options=(-qq -o "APT::Sandbox::User=$(whoami)" -o "Dir::State::Lists=$PWD/lists" -o Dir::State::status=/dev/null
+    -o "Dir::Cache=$PWD")
+}
+
+# Adds build/emscripten to the PATH, and returns whether that then has Emscripten and npm.
+find_emscripten() {
+  export PATH=$PATH:$PWD/build/emscripten/bin
+  command -v emcmake >/dev/null && command -v npm >/dev/null
+}
+
+# Exits with 77, which ctest reports as a skip, unless find_emscripten succeeds.
+require_emscripten() {
+  if ! find_emscripten; then
+    echo "Skipping the WebAssembly client, which needs micromamba, or emcmake and npm in the PATH. See docs/browser.md."
+    exit 77
+  fi
+}
+
+# Installs the development dependencies of browser/, unless they are as new as its lock file.
+install_npm_packages() {
+  flock browser bash -c 'cd browser && { [[ node_modules/.package-lock.json -nt package-lock.json ]] ||
+    npm ci --no-audit --no-fund --loglevel=error; }'
+}

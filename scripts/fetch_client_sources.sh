@@ -6,20 +6,12 @@
 source "$(dirname "${BASH_SOURCE[0]}")/common.sh"
 
 output_directory=$PWD/build/client-sources
-if [[ -d "$output_directory" ]]; then
-  exit 0
-fi
-mkdir --parents build
-work_directory=$(mktemp --directory "$output_directory.XXXXXX")
-trap 'rm -rf "$work_directory"' EXIT
-cd "$work_directory"
-mkdir --parents lists/partial root
+start_download "$output_directory"
 echo "deb-src $(list_bookworm_mirrors | sed -n 1p) bookworm main" >sources.list
-options=(-qq -o "Dir::Etc::SourceList=$PWD/sources.list" -o Dir::Etc::SourceParts=/dev/null
-  -o "APT::Sandbox::User=$(whoami)" -o "Dir::State::Lists=$PWD/lists" -o Dir::State::status=/dev/null -o "Dir::Cache=$PWD")
-apt-get "${options[@]}" update
+apt_options+=(-o "Dir::Etc::SourceList=$PWD/sources.list" -o Dir::Etc::SourceParts=/dev/null)
+apt-get "${apt_options[@]}" update
 for package in abseil bearssl fmtlib highway libisal lz4 protozero; do
-  apt-get "${options[@]}" source --download-only --only-source "$package" >/dev/null
+  apt-get "${apt_options[@]}" source --download-only --only-source "$package" >/dev/null
   dpkg-source --no-copy --extract "$package"_*.dsc "root/$package" >/dev/null 2>&1
 done
 mv root "$output_directory"

@@ -7,18 +7,10 @@ source "$(dirname "${BASH_SOURCE[0]}")/common.sh"
 
 architecture=$1
 output_directory=$PWD/build/$(dpkg-architecture "-a$architecture" -qDEB_HOST_MULTIARCH 2>/dev/null)-libraries
-if [[ -d "$output_directory" ]]; then
-  exit 0
-fi
-mkdir --parents build
-work_directory=$(mktemp --directory "$output_directory.XXXXXX")
-trap 'rm -rf "$work_directory"' EXIT
-cd "$work_directory"
-mkdir --parents lists/partial
-options=(-qq -o "APT::Architecture=$architecture" -o "APT::Architectures=$architecture"
-  -o "APT::Sandbox::User=$(whoami)" -o "Dir::State::Lists=$PWD/lists" -o Dir::State::status=/dev/null -o "Dir::Cache=$PWD")
-apt-get "${options[@]}" update
-apt-get "${options[@]}" download libssl-dev libssl3 libabsl-dev libabsl20220623 libfmt-dev libfmt9 libhwy-dev libhwy1 \
+start_download "$output_directory"
+apt_options+=(-o "APT::Architecture=$architecture" -o "APT::Architectures=$architecture")
+apt-get "${apt_options[@]}" update
+apt-get "${apt_options[@]}" download libssl-dev libssl3 libabsl-dev libabsl20220623 libfmt-dev libfmt9 libhwy-dev libhwy1 \
   libprotozero-dev libisal-dev libisal2 liblz4-dev liblz4-1 libopenh264-dev libopenh264-7 libbearssl-dev libbearssl0
 for package in *.deb; do
   dpkg-deb --extract "$package" root

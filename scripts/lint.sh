@@ -8,7 +8,7 @@ source "$(dirname "${BASH_SOURCE[0]}")/common.sh"
 
 # Prints the null-terminated paths of the source files whose names match the extended regular expression $1.
 list_files() {
-  find . \( -path ./build -o -path ./out -o -path ./.git \) -prune -o \
+  find . \( -path ./build -o -path ./out -o -path ./.git -o -name node_modules \) -prune -o \
     -type f -regextype posix-extended -regex ".*/($1)" -print0 | sort --zero-terminated
 }
 
@@ -31,6 +31,14 @@ list_files '.*\.sh' | xargs --null shellcheck --external-sources .ci/run
 echo "flake8 and mypy"
 list_files '.*\.py' | xargs --null --no-run-if-empty /usr/bin/python3 -m flake8 --max-line-length 120
 list_files '.*\.py' | xargs --null --no-run-if-empty /usr/bin/python3 -m mypy --strict
+
+if command -v npm >/dev/null; then
+  echo "tsc, eslint and prettier"
+  install_npm_packages
+  npm --prefix browser --silent run lint
+else
+  echo "Skipping tsc, eslint and prettier, which need npm"
+fi
 
 echo "clang-tidy"
 scripts/clang_tidy.py build/release "$@"

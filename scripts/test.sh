@@ -16,8 +16,13 @@ for argument in "$@"; do
 done
 
 if [[ -z "$tests_regex" ]]; then
+  install_dependencies scripts/packages.txt scripts/test-packages.txt
+  # Its downloads overlap with the other work. The test browser.build repeats it, and reports a failure or a skip.
+  scripts/build_browser.sh >/dev/null 2>&1 &
+  trap wait EXIT
   scripts/lint.sh
   build_targets all
+  wait
 else
   install_dependencies scripts/packages.txt scripts/test-packages.txt
   configure_build ON

@@ -1,22 +1,16 @@
 #!/usr/bin/env bash
-# Compiles the client library to WebAssembly, and plays it under Node.js through a handover between edges of the
-# program $1. It exits with 77 unless Emscripten is in the PATH.
+# Plays the WebAssembly build of scripts/build_browser.sh under Node.js, through a handover between edges of the
+# program $1. It exits with 77 without Emscripten.
 
-set -euo pipefail
+# shellcheck source=scripts/common.sh
+source "$(dirname "${BASH_SOURCE[0]}")/../../scripts/common.sh"
 program=$1
-source_directory=$(realpath "$(dirname "${BASH_SOURCE[0]}")/../..")
-if ! command -v emcmake >/dev/null; then
-  echo "Skipping the WebAssembly client, which needs emcmake in the PATH. See docs/porting.md."
-  exit 77
-fi
+source_directory=$PWD
+require_emscripten
 directory=$(mktemp --directory)
 trap '[[ ! -d cluster ]] || "$program" cluster down cluster; rm -rf "$directory"' EXIT
 cd "$directory"
 set -x
-
-"$source_directory/scripts/fetch_client_sources.sh"
-emcmake cmake -S "$source_directory" --preset wasm --log-level=WARNING
-cmake --build "$source_directory/build/wasm" --parallel 4
 
 "$program" cluster up cluster
 mapfile -t settings < <("$program" client-settings --config cluster/cluster.toml | jq --raw-output '.. | scalars')

@@ -1,0 +1,172 @@
+// A page for the bundled game.
+import { Client, ClientError, type ClientEvent, type ConnectOptions, type Frame, FrameView } from "../src/index.js";
+import { Avatar, encodeTap } from "./avatar.js";
+import { drawMap } from "./city_map.js";
+import { fieldOfViewDegrees, LookControls } from "./look_controls.js";
+import { enableSound, playCatch } from "./sound.js";
+
+/** From a callback of requestAnimationFrame() to its image. The client measures the refresh rate itself. */
+const displayDelayMs = 1000 / 60;
+const moveIntervalMs = 500;
+const panelIntervalMs = 100;
+const catchCueType = 1;
+
+function getElement<Type extends HTMLElement>(id: string, type: new () => Type): Type {
+  const element = document.getElementById(id);
+  if (!(element instanceof type)) {
+    throw new TypeError(`the page has no ${type.name} with id=${id}`);
+  }
+  return element;
+}
+
+function setText(id: string, text: string | number): void {
+  const element = getElement(id, HTMLElement);
+  if (element.textContent !== String(text)) {
+    element.textContent = String(text);
+    element.hidden = text === "";
+  }
+}
+
+class Game {
+  readonly #canvas = getElement("view", HTMLCanvasElement);
+  readonly #rideButton = getElement("ride", HTMLButtonElement);
+  readonly #view = new FrameView(this.#canvas);
+  readonly #look = new LookControls(this.#canvas, (yaw) => this.#tap(yaw));
+  #pendingTap: { sequence: bigint; timeMs: number } | null = null;
+  #catchCount = 0;
+  #handoverCount = 0;
+  #freezeMaxMs = 0;
+  #refreshTimeMs = performance.now();
+  #moveTimeMs = -Infinity;
+  #panelTimeMs = -Infinity;
+
+  constructor(
+    readonly client: Client,
+    readonly avatar: Avatar,
+  ) {
+    this.#rideButton.onclick = () => {
+      avatar.rideToNextSite();
+      this.#moveTimeMs = -Infinity;
+    };
+    const motionButton = getElement("motion", HTMLButtonElement);
+    motionButton.hidden = !("DeviceOrientationEvent" in window && matchMedia("(pointer: coarse)").matches);
+    motionButton.onclick = async () => {
+      motionButton.ariaPressed = String(await this.#look.toggleOrientation());
+    };
+  }
+
+  handleRefresh(timeMs: number): void {
+    const { client, avatar } = this;
+    const displayTimeMs = timeMs + displayDelayMs;
+    client.setPose({ yaw: this.#look.yaw, pitch: this.#look.pitch, fieldOfView: fieldOfViewDegrees });
+    const frame = client.getFrame(displayTimeMs);
+    if (frame !== null) {
+      this.#handleFrame(frame, displayTimeMs);
+    }
+    this.#view.draw(client.getReprojection(displayTimeMs)?.matrix);
+    for (let event; (event = client.pollEvent());) {
+      this.#handleEvent(event);
+    }
+
+    const wasRiding = avatar.isRiding;
+    // The ride pauses in a hidden tab.
+    avatar.advance(Math.min(Math.max(timeMs - this.#refreshTimeMs, 0), moveIntervalMs) / 1000);
+    this.#refreshTimeMs = timeMs;
+    // The game extrapolates the avatar between moves, so a stop is sent at once.
+    if (timeMs - this.#moveTimeMs >= moveIntervalMs || wasRiding !== avatar.isRiding) {
+      this.#moveTimeMs = timeMs;
+      this.#trySendInput(avatar.encodeMove());
+      client.setPosition(...avatar.geoPosition);
+    }
+    if (timeMs - this.#panelTimeMs >= panelIntervalMs) {
+      this.#panelTimeMs = timeMs;
+      this.#drawPanels();
+    }
+  }
+
+  #handleFrame(frame: Frame, displayTimeMs: number): void {
+    this.#view.setFrame(frame);
+    setText("notice", "");
+    if (this.#pendingTap !== null && frame.inputSequence >= this.#pendingTap.sequence) {
+      setText("latency", `${Math.round(displayTimeMs - this.#pendingTap.timeMs)} ms`);
+      this.#pendingTap = null;
+    }
+    for (const [type, yaw = 0] of frame.cues.map((cue) => cue.data)) {
+      if (type === catchCueType) {
+        playCatch(Math.sin(2 * Math.PI * (yaw / 256 - this.#look.yaw / 360)));
+        setText("catches", ++this.#catchCount);
+        setText("hint", "");
+      }
+    }
+  }
+
+  #handleEvent(event: ClientEvent): void {
+    if (event.type === "handover_finished" && event.outcome === "completed") {
+      this.#freezeMaxMs = Math.max(this.#freezeMaxMs, event.freezeMs);
+      setText("handovers", ++this.#handoverCount);
+      setText("freeze", `${Math.round(this.#freezeMaxMs)} ms`);
+    } else if (event.type === "frames_stopped" || event.type === "join_refused") {
+      setText("notice", `Waiting for frames: ${event.reason.replaceAll("_", " ")}`);
+    } else if (event.type === "session_expired") {
+      throw new Error(`the session has ended (${event.reason.replaceAll("_", " ")})`);
+    }
+  }
+
+  #tap(yaw: number): void {
+    enableSound();
+    const sequence = this.#trySendInput(encodeTap(yaw));
+    if (sequence !== null) {
+      this.#pendingTap ??= { sequence, timeMs: performance.now() };
+    }
+  }
+
+  #trySendInput(payload: Uint8Array): bigint | null {
+    try {
+      return this.client.sendInput(payload);
+    } catch (error) {
+      if (error instanceof ClientError && ["queue_full", "session_closed"].includes(error.code)) {
+        return null;
+      }
+      throw error;
+    }
+  }
+
+  #drawPanels(): void {
+    const { avatar } = this;
+    const status = this.client.getStatus();
+    const siteIds = [status.servingSiteId, status.destinationSiteId].filter((id) => id !== "");
+    setText("site", status.servingSiteId === "" ? "Connecting…" : `● ${[...new Set(siteIds)].join(" → ")}`);
+    getElement("site", HTMLElement).classList.toggle("switching", status.destinationSiteId !== "");
+    setText("ride", `${avatar.isRiding ? "Riding" : "Ride"} to ${avatar.destination.id}`);
+    this.#rideButton.disabled = avatar.isRiding || status.servingSiteId === "";
+    drawMap(getElement("map", HTMLCanvasElement), avatar, this.#look.yaw, status);
+  }
+}
+
+async function play(): Promise<never> {
+  const response = await fetch("/session", { method: "POST" });
+  if (!response.ok) {
+    throw new Error(await response.text());
+  }
+  const options = (await response.json()) as ConnectOptions;
+  const avatar = new Avatar(options.settings.sites);
+  const { width, height } = options.settings.frame_format;
+  Object.assign(getElement("view", HTMLCanvasElement), { width, height });
+  const client = await Client.connect({ ...options, joinPayload: avatar.encodeMove(), projection: "equirectangular" });
+  window.onpagehide = () => client.close();
+  try {
+    const game = new Game(client, avatar);
+    for (;;) {
+      game.handleRefresh(await new Promise(requestAnimationFrame));
+    }
+  } finally {
+    client.close();
+  }
+}
+
+play().catch((error: unknown) => {
+  setText("notice", `Cannot play: ${error instanceof Error ? error.message : String(error)}`);
+  setText("site", "Disconnected");
+  setText("ride", "Reconnect");
+  Object.assign(getElement("ride", HTMLButtonElement), { disabled: false, onclick: () => location.reload() });
+});

@@ -1,0 +1,4 @@
+export { Client, type ConnectOptions } from "./client.js";
+export { FrameView } from "./frame_view.js";
+export { ClientError } from "./types.js";
+export type { ClientEvent, Cue, Frame, Pose, Reprojection, Settings, Site, Status } from "./types.js";

@@ -1,0 +1,98 @@
+// Runs in the page.
+import { Client, type ClientEvent, type ConnectOptions } from "../src/index.js";
+import { type Position, toGeoPosition } from "./position.js";
+
+/** A loop. */
+export interface Route {
+  waypoints: Position[];
+  legDurationMs: number;
+}
+
+export interface PlayerRecord {
+  /** Each new frame, with the time at which the page got it and its refresh. */
+  frames: { callTimeMs: number; refreshTimeMs: number; tick: number; inputSequence: number; siteId: string }[];
+  events: (Pick<ClientEvent, "type" | "outcome" | "reason" | "siteId"> & { timeMs: number; inputSequence: number })[];
+  /** When the status named a new destination. */
+  attemptStartTimesMs: number[];
+  sentInputCount: number;
+}
+
+const refreshIntervalMs = 1000 / 60;
+const inputIntervalMs = 500;
+
+/** Rides, turns its head and taps, and records what it gets. */
+export class PagePlayer {
+  readonly record: PlayerRecord = { frames: [], events: [], attemptStartTimesMs: [], sentInputCount: 0 };
+  isTapping = true;
+  #routeStartMs = performance.now();
+  #destinationSiteId = "";
+  #inputTimeMs = -Infinity;
+  #animationFrame = requestAnimationFrame((timeMs) => this.#handleRefresh(timeMs));
+
+  static async connect(options: ConnectOptions, route: Route): Promise<PagePlayer> {
+    return new PagePlayer(await Client.connect(options), route);
+  }
+
+  constructor(
+    readonly client: Client,
+    public route: Route,
+  ) {}
+
+  setRoute(route: Route): void {
+    this.route = route;
+    this.#routeStartMs = performance.now();
+  }
+
+  close(): void {
+    cancelAnimationFrame(this.#animationFrame);
+    this.client.close();
+  }
+
+  #handleRefresh(refreshTimeMs: number): void {
+    this.#animationFrame = requestAnimationFrame((timeMs) => this.#handleRefresh(timeMs));
+    const callTimeMs = performance.now();
+    this.client.setPose({ yaw: callTimeMs * 0.012, fieldOfView: 90 });
+    const frame = this.client.getFrame(refreshTimeMs + refreshIntervalMs);
+    if (frame !== null) {
+      const [tick, inputSequence, siteId] = [Number(frame.tick), Number(frame.inputSequence), frame.siteId];
+      this.record.frames.push({ callTimeMs, refreshTimeMs, tick, inputSequence, siteId });
+      frame.image.close();
+    }
+    for (let event; (event = this.client.pollEvent());) {
+      const { type, outcome, reason, siteId } = event;
+      this.record.events.push({
+        type,
+        outcome,
+        reason,
+        siteId,
+        timeMs: callTimeMs,
+        inputSequence: Number(event.inputSequence),
+      });
+    }
+    const { destinationSiteId } = this.client.getStatus();
+    if (destinationSiteId !== this.#destinationSiteId && destinationSiteId !== "") {
+      this.record.attemptStartTimesMs.push(callTimeMs);
+    }
+    this.#destinationSiteId = destinationSiteId;
+    if (callTimeMs - this.#inputTimeMs >= inputIntervalMs) {
+      this.#inputTimeMs = callTimeMs;
+      this.#reportPosition(callTimeMs);
+      if (this.isTapping) {
+        this.client.sendInput(Uint8Array.of(2, 0, 0));
+        ++this.record.sentInputCount;
+      }
+    }
+  }
+
+  #reportPosition(timeMs: number): void {
+    const { waypoints, legDurationMs } = this.route;
+    const legCount = (timeMs - this.#routeStartMs) / legDurationMs;
+    const getWaypoint = (index: number) => waypoints[Math.floor(index) % waypoints.length] ?? { eastM: 0, northM: 0 };
+    const [start, end, ratio] = [getWaypoint(legCount), getWaypoint(legCount + 1), legCount % 1];
+    const { latitude, longitude } = toGeoPosition({
+      eastM: start.eastM + ratio * (end.eastM - start.eastM),
+      northM: start.northM + ratio * (end.northM - start.northM),
+    });
+    this.client.setPosition(latitude, longitude);
+  }
+}

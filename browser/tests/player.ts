@@ -1,0 +1,131 @@
+import assert from "node:assert/strict";
+import type { TestContext } from "node:test";
+
+import type { Browser, JSHandle, Page } from "puppeteer-core";
+
+import { startServer } from "../demo/server.js";
+import type { ClientEvent, ConnectOptions } from "../src/index.js";
+import { Cluster, type ClusterOptions } from "./cluster.js";
+import type { PagePlayer, PlayerRecord, Route } from "./page_player.js";
+import type { Position } from "./position.js";
+import { launchBrowser, openPage, waitUntil } from "./support.js";
+
+export interface Fixture {
+  cluster: Cluster;
+  browser: Browser;
+  url: string;
+}
+
+/** Everything stops with the test. */
+export async function startFixture(
+  test: TestContext,
+  options: ClusterOptions,
+  rootDirectory?: string,
+): Promise<Fixture> {
+  const browser = await launchBrowser(test);
+  const cluster = new Cluster(test, options);
+  await cluster.start();
+  const { server, url } = await startServer(cluster.backend, 0, rootDirectory);
+  test.after(() => server.close());
+  return { cluster, browser, url };
+}
+
+export function createStationaryRoute(position: Position): Route {
+  return { waypoints: [position], legDurationMs: 1000 };
+}
+
+/** Controls a PagePlayer in a window of its own. */
+export class Player {
+  static async join(fixture: Fixture, route: Route, options?: ConnectOptions): Promise<Player> {
+    const page = await openPage(fixture.browser, `${fixture.url}tests/index.html`);
+    const handle = await page.evaluateHandle(
+      async ([path, options, route]) => {
+        const module = (await import(path)) as typeof import("./page_player.js");
+        return module.PagePlayer.connect(options, route);
+      },
+      ["/dist/tests/page_player.js", options ?? (await fixture.cluster.backend.issueSession()), route] as const,
+    );
+    const player = new Player(page, handle);
+    await player.waitForFrames(1);
+    return player;
+  }
+
+  constructor(
+    readonly page: Page,
+    readonly handle: JSHandle<PagePlayer>,
+  ) {}
+
+  /** Waits for frameCount more frames, and only counts those of siteIds if they are given. */
+  async waitForFrames(frameCount: number, siteIds?: string[]): Promise<void> {
+    const firstIndex = await this.handle.evaluate((player) => player.record.frames.length);
+    await waitUntil(`${frameCount} frames have come from ${siteIds?.join() ?? "any site"}`, () =>
+      this.handle.evaluate(
+        ({ record }, firstIndex, frameCount, siteIds) =>
+          record.frames.slice(firstIndex).filter((frame) => siteIds?.includes(frame.siteId) ?? true).length >=
+          frameCount,
+        firstIndex,
+        frameCount,
+        siteIds,
+      ),
+    );
+  }
+
+  countCompletedAttempts(type: ClientEvent["type"]): Promise<number> {
+    return this.handle.evaluate(
+      ({ record }, type) =>
+        record.events.filter((event) => event.type === type && event.outcome === "completed").length,
+      type,
+    );
+  }
+
+  getTimeMs(): Promise<number> {
+    return this.page.evaluate(() => performance.now());
+  }
+
+  /** Ends the session once a frame has every input, and checks the ticks and the acknowledgements. */
+  async finish(): Promise<PlayerRecord> {
+    await waitUntil("a frame has every input", () =>
+      this.handle.evaluate((player) => {
+        player.isTapping = false;
+        const { frames, sentInputCount } = player.record;
+        return frames.at(-1)?.inputSequence === sentInputCount && !player.client.getStatus().pendingInputCount;
+      }),
+    );
+    await this.waitForFrames(1);
+    const record = await this.handle.evaluate((player) => {
+      player.close();
+      return player.record;
+    });
+    checkRecord(record);
+    return record;
+  }
+}
+
+export function checkRecord({ frames, events, sentInputCount }: PlayerRecord): void {
+  frames.reduce((previous, frame) => {
+    assert(frame.tick > previous.tick, `tick=${frame.tick} follows tick=${previous.tick}`);
+    return frame;
+  });
+  assert.deepEqual(
+    events.filter((event) => event.type === "input_acknowledged").map((event) => event.inputSequence),
+    Array.from({ length: sentInputCount }, (_, index) => index + 1),
+  );
+}
+
+/**
+ * Returns the longest freeze that overlaps the interval. A gap between two frames counts in whole refreshes, by the
+ * refreshes' timestamps or by the times of the callbacks, whichever is longer, since a timestamp hides a late callback.
+ */
+export function getFreezeMs({ frames }: PlayerRecord, startMs: number, endMs = Infinity): number {
+  const refreshIntervalMs = 1000 / 60;
+  let missedCount = 0;
+  frames.reduce((previous, frame) => {
+    if (frame.callTimeMs > startMs && previous.callTimeMs < endMs) {
+      const refreshCount = Math.round((frame.refreshTimeMs - previous.refreshTimeMs) / refreshIntervalMs);
+      const lateCount = Math.floor((frame.callTimeMs - frame.refreshTimeMs) / refreshIntervalMs);
+      missedCount = Math.max(missedCount, refreshCount - 1 + lateCount);
+    }
+    return frame;
+  });
+  return missedCount * refreshIntervalMs;
+}

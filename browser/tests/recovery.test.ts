@@ -1,0 +1,81 @@
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { createStationaryRoute, getFreezeMs, Player, startFixture } from "./player.js";
+import { hasStrictLimits, waitUntil } from "./support.js";
+
+const origin = { eastM: 0, northM: 0 };
+const neighbor = { eastM: 150, northM: 0 };
+const link = { oneWayDelayMs: 15, lossRatio: 0.01 };
+
+function checkRecoveryTime(context: TestContext, recoveryMs: number): void {
+  context.diagnostic(`recovery_ms=${recoveryMs.toFixed(0)}`);
+  assert(recoveryMs < (hasStrictLimits ? 2000 : 10_000));
+}
+
+/** Returns the time from startMs until the first of 30 frames that come within 1 s. */
+async function measureResumption(player: Player, startMs: number): Promise<number> {
+  await player.waitForFrames(120);
+  const timesMs = (await player.finish()).frames.map((frame) => frame.callTimeMs).filter((timeMs) => timeMs > startMs);
+  return (timesMs.find((timeMs, index) => (timesMs[index + 29] ?? Infinity) - timeMs < 1000) ?? Infinity) - startMs;
+}
+
+test("recovers_from_a_dead_edge_and_returns_after_its_restart", async (context) => {
+  const fixture = await startFixture(context, { sites: [origin, neighbor], link });
+  const player = await Player.join(fixture, createStationaryRoute(origin));
+  await player.waitForFrames(120, ["s0"]);
+  const startMs = await player.getTimeMs();
+  await fixture.cluster.killEdge(0);
+  await player.waitForFrames(60, ["s1"]);
+  const endMs = await player.getTimeMs();
+  // The page still has its channel to the dead process.
+  await fixture.cluster.startEdge(0);
+  await fixture.cluster.killEdge(1);
+  await player.waitForFrames(60, ["s0"]);
+  const record = await player.finish();
+  checkRecoveryTime(context, getFreezeMs(record, startMs, endMs));
+  checkRecoveryTime(context, getFreezeMs(record, endMs));
+});
+
+test("recovers_when_the_eight_nearest_sites_die_with_its_edge", async (context) => {
+  const sites = Array.from({ length: 25 }, (_, index) => ({
+    eastM: 200 * ((index % 5) - 2),
+    northM: 200 * (Math.floor(index / 5) - 2),
+  })).sort((first, second) => Math.hypot(first.eastM, first.northM) - Math.hypot(second.eastM, second.northM));
+  const fixture = await startFixture(context, { sites, link });
+  const player = await Player.join(fixture, createStationaryRoute(origin));
+  await player.waitForFrames(120, ["s0"]);
+  const startMs = await player.getTimeMs();
+  await Promise.all(Array.from({ length: 9 }, (_, index) => fixture.cluster.killEdge(index)));
+  await player.waitForFrames(60, sites.map((_, index) => `s${index}`).slice(9));
+  checkRecoveryTime(context, getFreezeMs(await player.finish(), startMs));
+});
+
+test("resumes_after_a_radio_outage", async (context) => {
+  const fixture = await startFixture(context, { sites: [origin, neighbor], link });
+  const player = await Player.join(fixture, createStationaryRoute(origin));
+  fixture.cluster.link.conditions = { ...link, lossRatio: 1 };
+  await sleep(4000);
+  const startMs = await player.getTimeMs();
+  fixture.cluster.link.conditions = link;
+  checkRecoveryTime(context, await measureResumption(player, startMs));
+});
+
+test("resumes_when_a_hidden_tab_returns", async (context) => {
+  const fixture = await startFixture(context, { sites: [origin, neighbor], link });
+  const player = await Player.join(fixture, createStationaryRoute(origin));
+  const tab = player.page;
+  await player.waitForFrames(60);
+  await (await tab.browserContext().newPage()).bringToFront();
+  await sleep(3000);
+  assert.equal(await tab.evaluate(() => document.visibilityState), "hidden");
+  // A phone also suspends a hidden page, and the edge then ends the instance.
+  const session = await tab.createCDPSession();
+  await session.send("Page.setWebLifecycleState", { state: "frozen" });
+  await waitUntil("s0 has no instance", async () => (await fixture.cluster.readMetric("edge_instances", 0)) === 0);
+  await session.send("Page.setWebLifecycleState", { state: "active" });
+  const startMs = await player.getTimeMs();
+  await tab.bringToFront();
+  checkRecoveryTime(context, await measureResumption(player, startMs));
+});

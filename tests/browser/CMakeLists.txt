@@ -1,0 +1,23 @@
+# The tests are in browser/tests. Each call of test() there becomes one here.
+if(TWINRENDER_SANITIZERS)
+  return()
+endif()
+add_test(NAME browser.build COMMAND ${PROJECT_SOURCE_DIR}/scripts/build_browser.sh)
+set_tests_properties(browser.build PROPERTIES TIMEOUT 1800 SKIP_RETURN_CODE 77 FIXTURES_SETUP wasm COST 2000)
+
+file(GLOB paths CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/browser/tests/*.test.ts)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${paths})
+foreach(path ${paths})
+  cmake_path(GET path STEM suite)
+  file(READ ${path} text)
+  string(REGEX MATCHALL "\ntest\\(\"[a-z0-9_]+" calls "${text}")
+  foreach(call ${calls})
+    string(REGEX MATCH "[a-z0-9_]+$" name "${call}")
+    add_test(NAME browser.Browser.${name}
+      COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run_test.sh $<TARGET_FILE:twinrender> ${suite} ^${name}$)
+    set_tests_properties(browser.Browser.${name} PROPERTIES
+      TIMEOUT 900 PROCESSORS 2 SKIP_RETURN_CODE 77 FIXTURES_REQUIRED wasm)
+  endforeach()
+endforeach()
+# The longest test starts first.
+set_tests_properties(browser.Browser.hands_over_200_times_with_loss PROPERTIES TIMEOUT 1800 PROCESSORS 12 COST 1000)
