@@ -338,6 +338,31 @@ TEST_F(BackendStateTest, command_from_before_a_restore_or_a_new_clock_epoch_has_
   expect_refusal([&] { state.apply_recovery(9); });
 }
 
+// A node that starts from a later snapshot of that release skips these entries, and must reach the same state.
+TEST_F(BackendStateTest, entries_of_an_earlier_release_leave_the_tables_empty) {
+  LogicState old_state(game.get_profile(), game);
+  const auto save_tables = [&] {
+    Bytes bytes;
+    WireWriter writer(bytes);
+    old_state.get_backend().save(writer);
+    return bytes;
+  };
+  const Bytes empty_tables = save_tables();
+  const auto apply_old_entry = [&](const std::vector<Command>& commands) {
+    const Bytes records = encode_commands(commands);
+    const Tick tick = old_state.get_tick() + 1;
+    const bool is_world_replaced =
+        old_state.apply_entry({.version = 7, .tick = tick, .clock_epoch = tick, .commands = records}).is_world_replaced;
+    EXPECT_EQ(save_tables(), empty_tables) << tick.get_value();
+    return is_world_replaced;
+  };
+  apply_old_entry({make_join(1, 10), make_join(2, 10)});
+  Backup backup = old_state.create_backup_header();
+  backup.snapshot = old_state.save_snapshot();
+  apply_old_entry({CloseCommand{1, 1}});
+  EXPECT_TRUE(apply_old_entry({RestorePartCommand{1, 0, 0, RestoreStep::replace, encode_backup(backup).copy_bytes()}}));
+}
+
 TEST(BackendCursor, changed_text_is_rejected) {
   const std::string text = format_cursor({300, {{1, 0}, {2, 200}}});
   EXPECT_EQ(parse_cursor(text).value().branches.back(), (Branch{2, 200}));

@@ -23,8 +23,8 @@ MARKER_PATTERN = re.compile(rb"private record of (\d+);")
 OFFLINE_ACCOUNT_IDS = range(1, 1001)
 REPORT_KEYS = ("freeze_p99_ms", "freeze_with_faults_and_outages_p99_ms", "missed_refreshes_percent", "cpu_seconds")
 # The times are fractions of the duration.
-LOGIC_FAULTS = [(0.2, "kill"), (0.4, "isolate"), (0.6, "kill")]
-BACKEND_CRASHES = [(0.2, "a"), (0.3, READER_NAME), (0.4, "b"), (0.5, "a"), (0.6, READER_NAME)]
+LOGIC_FAULTS = [(0.16, "kill"), (0.28, "isolate"), (0.4, "kill")]
+BACKEND_CRASHES = [(0.16, "a"), (0.22, READER_NAME), (0.28, "b"), (0.34, "a"), (0.4, READER_NAME)]
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -163,16 +163,15 @@ def main() -> None:
             for fraction, name in BACKEND_CRASHES if arguments.faults else []:
                 wait_until_fraction(fraction)
                 backend.crash_process(name)
+            wait_until_fraction(0.5)
             if arguments.scan_edges:
-                wait_until_fraction(0.6)
                 put_markers(ApiClient(addresses, keys_directory),
                             [*OFFLINE_ACCOUNT_IDS, *{tap[2] for tap in list_taps(backend)}])
-                wait_until_fraction(0.7)
+                time.sleep(1)
                 accounts = scan_edges(run.pid)
-            wait_until_fraction(0.7)
             for command in ("backup", "restore") if arguments.restore else ():
                 subprocess.run([arguments.program, command, arguments.output_directory / "backup",
-                                "--config", config_path], check=True, stdout=sys.stderr)
+                                "--config", config_path], check=True, stdout=sys.stderr, timeout=20)
             wait_until_fraction(0.9)
             elapsed_s = time.monotonic() - first_time
             result: dict[str, Any] = {

@@ -59,6 +59,10 @@ void LoginTable::edit_login(SessionId session_id, const auto& edit) {
 }
 
 void LoginTable::open_login(const AttachCommand& command) {
+  // An attach of an earlier release names no token, and must leave the table empty.
+  if (command.token_expiry_unix_s == 0) {
+    return;
+  }
   edit_login(command.session_id, [&](Login& login) {
     login.account_id = command.account_id;
     login.is_open = true;
@@ -79,6 +83,9 @@ void LoginTable::mark_closing(SessionId session_id) {
 }
 
 void LoginTable::close_login(SessionId session_id, IncarnationId incarnation_id, std::uint64_t entry_count) {
+  if (logins_.find(session_id) == nullptr) {
+    return;
+  }
   edit_login(session_id, [&](Login& login) {
     login.account_id = 0;
     login.closed_incarnation_id = std::max(login.closed_incarnation_id, incarnation_id);

@@ -35,7 +35,9 @@ void Outbox::start_branch(std::uint64_t seed) {
 
 void Outbox::inherit_first_branch(const Outbox& other) {
   if (header_.end.branches.empty() && !other.get_end().branches.empty()) {
-    header_.end.branches.push_back({other.get_end().branches.front().id});
+    // Any event here stems from a migration of the backup, and belongs to no branch of other.
+    const std::uint64_t id = other.get_end().branches.front().id;
+    header_.end.branches = {{id}, {extend_hash(id, header_.event_hash)}};
   }
 }
 

@@ -50,7 +50,9 @@ bool LogicState::try_migrate_rules(RulesVersion version, Tick tick) {
   const Tick own_tick = get_tick();
   entities_.begin_tick(tick);
   // The backup's branch may have given the next sequence numbers to other events than those of the migration.
-  backend_.outbox.start_branch(tick);
+  if (!backend_.outbox.get_end().branches.empty()) {
+    backend_.outbox.start_branch(tick);
+  }
   const bool is_migrated = try_migrate_world(get_world(), rules_version_, version);
   entities_.begin_tick(own_tick);
   rules_version_ = is_migrated ? version : rules_version_;
@@ -111,8 +113,11 @@ void LogicState::replace_world(const CompletedRestore& restore) {
     return;
   }
   restored.entities_.begin_tick(get_tick());
-  restored.backend_.outbox.inherit_first_branch(backend_.outbox);
-  restored.backend_.outbox.start_branch(extend_hash(backend_.outbox.get_end().get_branch_id(), get_tick()));
+  // There is no branch in the log of an earlier release.
+  if (const EventCursor& end = backend_.outbox.get_end(); !end.branches.empty()) {
+    restored.backend_.outbox.inherit_first_branch(backend_.outbox);
+    restored.backend_.outbox.start_branch(extend_hash(end.get_branch_id(), get_tick()));
+  }
   if (!try_migrate_world({restored.entities_, restored.backend_, rule_failures_}, restored.rules_version_,
                          rules_version_)) {
     return;
