@@ -118,7 +118,8 @@ const char* twinrender_describe_result(int result) {
       return "a required pointer is null, a size, position, rate or time is out of range, or the call does not apply "
              "to this kind of handle";
     case TWINRENDER_ERROR_INVALID_CREDENTIALS:
-      return "credentials must be the 232 hexadecimal digits of `twinrender token issue`, for the handle's session";
+      return "credentials must be the 232 or 264 hexadecimal digits of `twinrender token issue`, for the handle's "
+             "session and account";
     case TWINRENDER_ERROR_INVALID_SITE:
       return "sites must not be empty, and each needs a unique id of 1 to 128 bytes, a position in degrees and a "
              "numeric address with a port";

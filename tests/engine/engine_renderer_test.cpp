@@ -152,6 +152,28 @@ TEST_F(EngineRendererTest, a_frame_has_the_cues_that_fit_and_no_other_request_ha
   EXPECT_THAT(listener.wait_for_failure(), HasSubstr("added a cue to a request that is not"));
 }
 
+TEST_F(EngineRendererTest, passes_the_most_records_of_the_largest_size) {
+  start_engine("echo");
+  std::vector<Bytes> buffers;
+  std::vector<SceneRecord> records;
+  for (RecordKey key = 0; key < account_record_count_max; ++key) {
+    records.push_back({key, buffers.emplace_back(record_size_max, key)});
+  }
+  Scene scene = create_scene(1);
+  scene.account_id = 7;
+  scene.records = records;
+  scene.records_hash = 9;
+  renderer->advance(create_scene(0));
+  renderer->submit_frame({scene, 0, frames[0]});
+  listener.wait_for_frames(1);
+  using Fields = std::array<std::uint64_t, 4>;
+  for (const SceneRecord& record : records) {
+    const std::size_t offset = 16 + sizeof pose + 3 * sizeof(Entity) + record.key * (sizeof(Fields) + 1);
+    EXPECT_EQ(read_frame<Fields>(offset), (Fields{7, 9, record.key, record_size_max}));
+    EXPECT_EQ(read_frame<std::uint8_t>(offset + sizeof(Fields)), record.key);
+  }
+}
+
 TEST_F(EngineRendererTest, passes_every_scene_in_order_and_returns_the_frame) {
   start_engine("echo");
   for (Tick tick = 1; tick < 200; ++tick) {

@@ -21,6 +21,13 @@ TEST(Token, credentials_match_vector) {
             "38aeb40088c2661409c7ef5b98ec9fbcf5adcc3e4ff45d3f2550a6a99f9f583a");
 }
 
+// Computed from docs/security.md and docs/backend.md with Python's hmac module.
+TEST(Token, ticket_and_account_match_vector) {
+  EXPECT_EQ(format_credentials(issue_credentials(keys[1], 0x1122, expiry_unix_s, 9)).substr(168),
+            "38aeb40088c2661409c7ef5b98ec9f3cf5adcc3e4ff45d3f89f1982a7b959a4b"
+            "0900000000000000fc2a5757ebd1eb5d");
+}
+
 TEST(Token, every_key_of_a_rotation_is_accepted) {
   for (const TokenKey& key : keys) {
     EXPECT_TRUE(is_accepted(keys, issue_credentials(key, 1, expiry_unix_s)));

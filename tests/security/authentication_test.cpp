@@ -33,6 +33,23 @@ TEST_F(Authentication, forged_tokens_and_other_sessions_keys_are_rejected) {
   expect_rejection(seal_request(issue_credentials({99, ScriptedCluster::token_key.secret}, 1, expiry_unix_s)));
 }
 
+TEST_F(Authentication, account_cannot_be_changed_omitted_or_taken_from_another_token) {
+  const auto issue = [&](SessionId session_id, AccountId account_id) {
+    return issue_credentials(ScriptedCluster::token_key, session_id, credentials.token.expiry_unix_s, account_id);
+  };
+  const SessionCredentials own = issue(5, 7);
+  AttachRequest request = create_attach(own, 1);
+  for (const std::optional<AccountProof>& account :
+       {std::optional<AccountProof>(), std::optional(AccountProof{8, own.account->tag}), issue(6, 8).account}) {
+    request.account = account;
+    expect_rejection(seal_request(own, request));
+  }
+  request.account = own.account;
+  std::ignore = open_stream(own, request);
+  cluster.run_for(100ms);
+  EXPECT_EQ(cluster.get_logic().get_state().get_backend().logins.get_account(5), 7);
+}
+
 TEST_F(Authentication, reflected_reply_and_retired_key_are_rejected) {
   expect_rejection(exchange_datagram(seal_request(credentials)).at(0).data);
   cluster.get_edge(0).set_token_keys({{8, {4}}});

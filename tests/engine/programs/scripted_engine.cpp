@@ -17,8 +17,8 @@ namespace {
 
 using namespace twinrender;
 
-/// The frame starts with the tick, the request count, the pose and the entities. Its last byte stays unwritten after a
-/// reset. The mask has the byte of index tick % 64. A second rendering has the request count 0.
+/// The frame starts with the tick, the request count, the pose, the entities and the records. Its last byte stays
+/// unwritten after a reset. The mask has the byte of index tick % 64. A second rendering has the request count 0.
 void echo_scene(const twinrender_request& request, std::uint64_t request_count) {
   std::uint8_t* output = request.frame;
   const auto append = [&](const auto& value) {
@@ -29,6 +29,10 @@ void echo_scene(const twinrender_request& request, std::uint64_t request_count) 
   append(request.pose);
   append(*request.avatar);
   std::for_each_n(request.entities, request.entity_count, append);
+  std::for_each_n(request.records, request.record_count, [&](const twinrender_record& record) {
+    append(std::array{request.account_id, request.records_hash, record.key, record.size});
+    append(record.data[record.size - 1]);
+  });
   if (request.cosmetic_mask != nullptr) {
     request.cosmetic_mask[request.tick % 64] = 1;
   }
