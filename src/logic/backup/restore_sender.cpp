@@ -32,7 +32,7 @@ RestoreSender::RestoreSender(const LogicState& state, RestoreRequest request, Ti
 void RestoreSender::adapt_part_size(Duration commit_latency, TickCount feed_lag) {
   commit_latency_min_ = std::min(commit_latency_min_, std::max<Duration>(commit_latency, tick_period));
   const bool is_timely = commit_latency < commit_latency_min_ + tick_period / 2 && feed_lag <= feed_lag_max;
-  part_size_ = std::clamp(is_timely ? part_size_ + part_size_ / 8 : part_size_ / 2, part_size_min,
+  part_size_ = std::clamp(is_timely ? part_size_ + part_size_ / 8 : part_size_ - part_size_ / 4, part_size_min,
                           std::clamp(request_.backup_file.size() / part_count_min, part_size_min, part_size_max));
 }
 

@@ -20,9 +20,7 @@ constexpr std::size_t snapshot_size_per_entry = std::size_t{128} << 10U;
 constexpr Duration apply_time_per_snapshot_byte = 10ns;
 /// A restart also replays the entries that are applied during a snapshot, so expensive ones make it finish earlier.
 constexpr Duration apply_time_per_part = 5ms;
-/// One call of apply_entries() starts no entry after either.
 constexpr std::size_t applied_size_limit = std::size_t{128} << 10U;
-constexpr Duration applied_time_limit = 4ms;
 
 }  // namespace
 
@@ -40,9 +38,7 @@ void EntryApplier::apply_entries(TimePoint now) {
   if (postponed_index_ == last_index && applied_position_.index < last_index) {
     return;
   }
-  const Duration end_time = state_machine_.get_total_apply_time() + applied_time_limit;
-  for (std::size_t size = 0; !is_halted_ && applied_position_.index < last_index && size < applied_size_limit &&
-                             state_machine_.get_total_apply_time() < end_time;) {
+  for (std::size_t size = 0; !is_halted_ && applied_position_.index < last_index && size < applied_size_limit;) {
     applied_position_ = log.get_position(applied_position_.index + 1);
     if (const EntryView entry = log.get_entry(applied_position_.index); entry.kind == EntryKind::command) {
       size += entry.data.size();
