@@ -214,11 +214,11 @@ class LargeWorld:
         if (entity_count := self.get_statistics()["entity_count"]) < self.options.entities:
             raise RuntimeError(f"the restored world has entity_count={entity_count}")
 
-    def print_resources(self) -> None:
+    def measure_resources(self) -> dict[str, object]:
         statuses = [Path(f"/proc/{pid}/status").read_text() for pid in self.list_node_process_ids()]
         sizes_gb = [round(int(status.split("VmHWM:")[1].split()[0]) / 1e6, 1) for status in statuses]
-        print(json.dumps({"peak_memory_gb": sizes_gb, "peak_disk_gb": round(self.peak_disk_size / 1e9, 1),
-                          "has_passed": not self.has_failed}))
+        return {"peak_memory_gb": sizes_gb, "peak_disk_gb": round(self.peak_disk_size / 1e9, 1),
+                "has_passed": not self.has_failed}
 
 
 def main() -> int:
@@ -243,7 +243,8 @@ def main() -> int:
         world.measure_phase("joins", world.join_players)
         for name in options.phases:
             world.measure_phase(name, lambda: operations[name](world))
-        world.print_resources()
+        resources = world.measure_resources()
+    print(json.dumps(resources))
     return 1 if world.has_failed else 0
 
 

@@ -90,3 +90,30 @@ answer within 250 ms, and only nodes of that cluster or of one restored from its
 | Fewer than two configured nodes advance | Connect to up to two other members, and try the next one after 1 s. | |
 
 While the feed stays unhealthy, subscriptions are eight times the last snapshot's duration apart, from 0.1 to 8 s.
+
+## Costs that follow the changes
+
+Each view scanned all entities of each changed cell, at 32 bytes each, and each edge looked at all crowded cells. The first is quadratic in a crowd: a study of 25d9a97 measured
+22 ms per tick for an event of 50,000 (not repeated). Both also grow with the world, since 10 million entities make every cell crowded.
+
+A cell now keeps one byte per entity, its tile. A view selects 64 rows with two table lookups, and counts bits for an edit's position. Tile counts are incremental, and a session rechecks only
+the tiles that bound its view. The bytes sent are the same.
+
+`feed_benchmark`, one of 12 feed nodes, side by side with 6 to 8% stolen time, single runs:
+
+| Players / crowd / added entities | Feed before, ms | After, ms | Bytes per tick |
+| --- | --- | --- | --- |
+| 40,000 / 0 / 0 | 1.0 | 0.9 | 30 kB |
+| 100,000 / 15,000 / 0 | 3.7 | 3.1 | 230 kB |
+| 250,000 / 25,000 / 0 | 10.8 | 9.2 | 700 kB |
+| 250,000 / 25,000 / 10 million | Unfinished after 200 s | 32 | 616 kB |
+
+The wrong guess was that the scan dominates at the target's event. Of the 9.2 ms, selecting rows takes about 0.3 and writing edits 1.0. The rest is flat: hash lookups, sorting and copies, in
+proportion to the changes and the edges. The bytes stay quadratic in the event, because each of its servers has sessions all over its site. Only assigning sessions to servers by position would change that.
+
+The large world still misses the tick with 12 feed nodes, at 11% stolen time. Its 32 ms are cache misses, of which about 13 are passes that each tick makes over all 21,000 sessions and all views of crowded cells:
+rechecking tiles 2.6, reading avatars 3, collecting views 3.8, and `write_changes` with its lookups 3.2. The next step is to visit only the sessions that have moved or whose cells have lost an entity.
+
+Not built: edits per tile, which all views could share. Half of the moves cross a tile, so each view would still need its own insertions, and the edge would have to track its tiles.
+
+With 12 edges that each saw a million entities, their subscriptions outlasted the election timeout. A tick's subscriptions are therefore also limited by the entities that they load.
