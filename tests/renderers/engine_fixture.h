@@ -166,6 +166,10 @@ class EngineFixture : public testing::Test, protected ForwardingGame {
     void check_scene(const Scene& scene) {
       const EntityId previous_id = std::exchange(session_id_, scene.avatar->id);
       check_rule(previous_id == 0 || previous_id == session_id_, "session_changed_without_reset");
+      if (scene.is_second_rendering) {
+        check_rule(test_.profile.has_second_rendering && scene.tick <= tick_, "unexpected_second_rendering");
+        return;
+      }
       check_rule(std::exchange(tick_, scene.tick) < scene.tick, "tick_decreased");
       check_rule(std::exchange(state_tick_, scene.state_tick) <= scene.state_tick, "state_tick_decreased");
       check_rule(scene.state_tick <= scene.tick, "state_tick_after_tick");
