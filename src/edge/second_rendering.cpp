@@ -5,8 +5,9 @@
 namespace twinrender {
 
 void SecondRendering::handle_request(TimePoint now, const SecondRequest& request, const FrameEncoder& first_encoder) {
-  // The encoder's ticks must rise.
-  if (!context_.game.get_profile().has_second_rendering || request.tick <= request_.tick) {
+  // The encoder's ticks must rise, and an overtaken request replaces no pending one.
+  if (!context_.game.get_profile().has_second_rendering || request.tick <= submitted_tick_ ||
+      (is_queued_ && request.tick <= request_.tick)) {
     return;
   }
   if (!encoder_) {
@@ -40,6 +41,7 @@ bool SecondRendering::try_submit_frame(TimePoint now, InstanceRenderer& renderer
   if (session == nullptr) {
     return false;
   }
+  submitted_tick_ = tick;
   Scene scene = create_scene(tick, *state, *session, request_.pose.pose);
   scene.is_second_rendering = true;
   const std::uint64_t state_hash =

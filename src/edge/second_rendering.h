@@ -43,6 +43,7 @@ class SecondRendering {
   std::unique_ptr<FrameEncoder> encoder_;  ///< Null until the first request.
   SecondRequest request_;
   TimePoint request_time_;
+  Tick submitted_tick_ = 0;
   bool is_queued_ = false;  ///< WorkerContext::second_requests names this instance.
   /// Indexed by tick modulo size.
   std::array<FirstRendering, state_lag_max> first_renderings_{};

@@ -1,5 +1,4 @@
 // Poses under added playout delay, in the simulator.
-#include "history/expect_guards.h"
 #include "radios/radio_fixture.h"
 #include "simulator/forwarding_game.h"
 
@@ -166,7 +165,9 @@ TEST(SlowFrames, make_no_path_long) {
   const Evaluation evaluation = run_scenario(
       create_riders(8), game, {.configure_edge = [](std::size_t, EdgeSettings& edge) { edge.worker_count = 8; }});
   expect_handovers_without_freeze(evaluation, 8);
-  expect_guards_passed(evaluation);
+  EXPECT_LE(evaluation.get_figure("tap_latency_p99_ms").value(), 120);
+  EXPECT_LE(evaluation.get_figure("pose_age_p99_ms").value(), 50);
+  EXPECT_LE(evaluation.get_figure("predicted_frames_percent").value(), 0.5);
 }
 
 TEST(SecondRendering, is_not_requested_on_a_downlink_without_room) {
