@@ -54,6 +54,9 @@ A key is (owner, number). With one key space and an owner attribute, an account'
 logic. A call of the rules buffers its changes of records and events, rather than logging their undo: the same buffer serves a call that throws, the
 trial of a migration and [speculative execution](../docs/rules.md).
 
+Two writers stored 500,000 records of 100 bytes, each of another account, at 36,000 per second in batches of 1,000, with replies after 51 ms (p50) and
+at most 111 ms. A restart of all 10 nodes then took 2.1 s. Single commands took 21 ms and credentials 1.1 ms (p50). That was on four cores with 50% stolen time.
+
 ## HTTPS
 
 cpp-httplib's own TLS server gives each connection a thread and reads a header of any size, which the admin server already avoids. That server got TLS on

@@ -17,7 +17,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 using httplib::Request;
 using httplib::Response;
-using json = nlohmann::ordered_json;
+using nlohmann::ordered_json;
 
 /// Each request occupies a thread until its result is confirmed.
 constexpr std::size_t thread_count = 48;
@@ -34,18 +34,19 @@ TlsContext load_tls_context(const ClusterConfig& cluster) {
   return context;
 }
 
-void set_json_reply(Response& response, int status, const json& body) {
+void set_json_reply(Response& response, int status, const ordered_json& body) {
   response.status = status;
-  response.set_content(body.dump(-1, ' ', false, json::error_handler_t::replace), "application/json");
+  response.set_content(body.dump(-1, ' ', false, ordered_json::error_handler_t::replace), "application/json");
 }
 
-void set_conflict(Response& response, const char* error, const std::string& message, json body = json::object()) {
+void set_conflict(Response& response, const char* error, const std::string& message,
+                  ordered_json body = ordered_json::object()) {
   body.update({{"error", error}, {"message", message}});
   set_json_reply(response, 409, body);
 }
 
-json list_nearby_sites(const SiteList& servers, GeoPosition position, SessionId session_id) {
-  json sites = json::array();
+ordered_json list_nearby_sites(const SiteList& servers, GeoPosition position, SessionId session_id) {
+  ordered_json sites = ordered_json::array();
   for (const NearbySite& site : find_nearest_sites(servers, Projection(position), {}, nearby_site_count)) {
     std::vector<const SiteDescriptor*> siblings;
     for (const SiteDescriptor& server : servers) {
@@ -137,7 +138,7 @@ void BackendService::add_routes(httplib::Server& server) {
 
 void BackendService::submit_batch(const std::string& body, Response& response) {
   const auto result = call_node<BackendResult>(OperationRequest{parse_command_batch(body)});
-  const json position{{"next_sequence", result.next_sequence}};
+  const ordered_json position{{"next_sequence", result.next_sequence}};
   if (result.error == BackendError::sequence_gap) {
     set_conflict(
         response, "sequence_gap",
@@ -178,7 +179,7 @@ void BackendService::issue_client_settings(const CredentialsRequest& request, Re
     set_conflict(response, "session_revoked", "the session is revoked; omit session_id for a new login");
     return;
   }
-  json settings;
+  ordered_json settings;
   const std::int64_t expiry_unix_s = std::time(nullptr) + request.lifetime_s;
   try {
     settings = get_video_settings();
@@ -201,7 +202,7 @@ void BackendService::issue_client_settings(const CredentialsRequest& request, Re
   set_json_reply(response, 200, settings);
 }
 
-json BackendService::get_video_settings() {
+ordered_json BackendService::get_video_settings() {
   const std::scoped_lock lock(mutex_);
   if (video_settings_.is_null()) {
     video_settings_ = format_video_settings(cluster_, game_);

@@ -60,13 +60,14 @@ std::vector<Bytes> create_backend_seeds() {
   const std::string batch =
       R"({"producer": "a", "first_sequence": 1, "payloads": ["AcgBAAAAAAAAAA==", "AgcAAAAAAAAAAQAAAAAAAABh"]})";
   const std::string cursor = format_cursor({3, {{1, 0}}});
-  std::vector<Bytes> seeds;
-  for (const std::string& text :
-       {batch + "\n" + batch + "\n100", batch + "\n" + cursor, batch + "\n\x05\x01zzzzzzzz\x03",
-        R"({"cursor": ")" + cursor + R"("})", std::string(R"({"session_id": "5"})"),
-        std::string(R"({"account_id": 1, "latitude": 1.5, "longitude": -2, "lifetime_s": 9})")}) {
-    seeds.push_back(convert_to_bytes(text));
-  }
+  const std::vector<std::string> texts{fmt::format("{0}\n{0}\n100", batch),
+                                       fmt::format("{}\n{}", batch, cursor),
+                                       batch + "\n\x05\x01zzzzzzzz\x03",
+                                       fmt::format(R"({{"cursor": "{}"}})", cursor),
+                                       R"({"session_id": "5"})",
+                                       R"({"account_id": 1, "latitude": 1.5, "longitude": -2, "lifetime_s": 9})"};
+  std::vector<Bytes> seeds(texts.size());
+  std::ranges::transform(texts, seeds.begin(), convert_to_bytes);
   return seeds;
 }
 
