@@ -147,6 +147,8 @@ class LargeWorld:
                                for histogram in sample.event_times.values())
         commit_latency_s = max(find_upper_bound(before.commit_latencies[node_id], after.commit_latencies[node_id])
                                for node_id in self.node_ids)
+        # A change of the membership adds an entry without a tick.
+        skipped_count = get_increase("statistics", "applied_tick") - get_increase("consensus", "applied_index")
         election_count = get_increase("consensus", "term")
         print(json.dumps({
             "phase": name, "duration_s": round(duration_s, 1),
@@ -154,7 +156,7 @@ class LargeWorld:
             "inputs_per_s": round(get_increase("statistics", "applied_input_count") / duration_s),
             "event_cpu_ms_at_most": [1000 * time_s for time_s in event_times_s],
             "events_over_16_ms": long_event_count, "commit_ms_at_most": 1000 * commit_latency_s,
-            "skipped_ticks": get_increase("statistics", "applied_tick") - get_increase("consensus", "applied_index"),
+            "skipped_ticks": max(skipped_count, 0),
             "elections": election_count,
             "stolen_percent": round(100 * (after.stolen_ticks - before.stolen_ticks) /
                                     max(after.total_ticks - before.total_ticks, 1), 1)}), flush=True)

@@ -63,7 +63,19 @@ On real processes, four voters restored 1.5 million entities three times through
 | Bounded subscriptions, two learners, 20,000 players, 0.125 entities per m² | 42 to 52% | No election. A backup of 685 MB took 26 s, and an empty voter caught up in 39 s. Each phase had hundreds of events of over 16 ms, on five nodes that shared eight cores. 2.1 to 2.6 GB per node. |
 | 20 million, 400 players, beside compilers on all cores | 15 to 25% | A backup of 1.36 GB took 39 s, with no event over 16 ms. Its restore over the same world took 334 s, including the saving of the replaced one, with no event over 66 ms and one election. The growth had five. 29 GB of memory and 11 GB of disk. |
 
-The last restore averaged about 6 MB/s, because late commits kept halving its parts. They now shrink by a quarter, which was not measured at that size.
+One run of 895e4b9 on a quiet machine of 32 cores had 40,000 players, four learners and no stolen time. It had no election and skipped no tick, and a node needed 1.9 GB.
+
+| Phase | Duration | Longest event on a voter | On a learner |
+| --- | --- | --- | --- |
+| Growth to 10 million, without players | 34.7 s | At most 8 ms | At most 8 ms |
+| All players join within 2 s | | 12 ms | **500 ms** |
+| Backup of 690 MB, at 155,000 inputs per second | 16.8 s | 12 ms | **24 ms**, with 190 events over 16 ms |
+| An empty voter catches up, under that load | 6.7 s | 12 ms | **24 ms**, with 26 such events |
+
+The voters meet the limit of 16 ms, and the learners miss it. Each fed about 175 edges, so [the feed](crowd-feed.md#costs-that-follow-the-changes) is the likely cause. The phase that awaits a
+periodic snapshot on every node was not run.
+
+The restore of 20 million averaged about 6 MB/s, because late commits kept halving its parts. They now shrink by a quarter, which was not measured at that size.
 
 ## What remains in proportion to the world
 
