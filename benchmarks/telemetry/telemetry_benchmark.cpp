@@ -104,7 +104,8 @@ void upload_interval(std::deque<MockLogicNode>& nodes, std::uint64_t& event_inde
     for (std::uint64_t number = index; number < event_count; number += edge_count) {
       WireWriter{events}(create_event(event_index++, std::chrono::system_clock::now().time_since_epoch()));
     }
-    const EdgeHeartbeat heartbeat{.site = {format_site_id(index), {0, 0.001 * static_cast<double>(index)}},
+    const SiteDescriptor site{format_site_id(index), {0, 0.001 * static_cast<double>(index)}};
+    const EdgeHeartbeat heartbeat{.site = site,
                                   .admin_address = "127.0.0.1:1",
                                   .stream_format = R"(codec="inter" and frames of 128x72 px)",
                                   .feed_lag = 5ms,

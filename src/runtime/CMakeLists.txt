@@ -14,6 +14,8 @@ list(REMOVE_ITEM sources ${system_sources} udp_socket.cpp)
 add_library(twinrender_runtime STATIC ${sources})
 set_target_properties(twinrender_runtime PROPERTIES LINKER_LANGUAGE CXX)
 target_link_libraries(twinrender_runtime PUBLIC twinrender_udp OpenSSL::SSL Threads::Threads)
+# FileDisk writes the logic tier's ByteRope.
+target_link_libraries(twinrender_runtime INTERFACE $<LINK_ONLY:twinrender_logic>)
 # Asio 1.22 detects aligned_alloc only if a standard header precedes its own. Without this, translation units disagree,
 # and one frees with free() what another allocated with operator new.
 target_compile_definitions(twinrender_runtime PUBLIC ASIO_HAS_STD_ALIGNED_ALLOC)

@@ -1,6 +1,7 @@
 // Reads each input as an image, as shards, as TLS frames and as every kind of message.
 #include "client/transport/frame_buffer.h"
 #include "fuzz/fuzz_target.h"
+#include "fuzz/shard_record.h"
 #include "loadgen/datagram_relay.h"
 #include "logic/consensus/peer_messages.h"
 #include "logic/peer_envelope.h"
@@ -61,8 +62,9 @@ bool run_decoders_input(ByteView input) {
   SeededRandom random(1);
   std::ignore = open_handshake_request(std::array{TokenKey{}}, input, random);
   FrameBuffer buffer(3 * block_data_shard_count_max * shard_size_max);
-  std::ignore = visit_records<FrameShard>(
-      input, [&](const FrameShard& shard, ByteView /*encoding*/) { std::ignore = buffer.add_shard({}, shard); });
+  std::ignore = visit_records<ShardRecord>(input, [&](const ShardRecord& record, ByteView /*encoding*/) {
+    std::ignore = buffer.add_shard({}, record.shard);
+  });
   try_parse<ConnectionError>([&] {
     while (parse_frame(input, 1000)) {
     }
@@ -89,8 +91,8 @@ std::vector<Bytes> create_decoders_seeds() {
   const ShardLayout layout = get_shard_layout(payload.size(), shard_size_max);
   Bytes parity(layout.shard_size);
   encode_parity(layout, payload, 2, parity);
-  WireWriter{seeds.emplace_back()}(FrameShard{1, 1200, 2, 3, parity},
-                                   FrameShard{1, 1200, 1, 3, ByteView(payload).last(layout.shard_size)});
+  WireWriter{seeds.emplace_back()}(ShardRecord{{1, 1200, 2, 3, parity}},
+                                   ShardRecord{{1, 1200, 1, 3, ByteView(payload).last(layout.shard_size)}});
   WireWriter{seeds.emplace_back()}(std::uint32_t{1}, FrameType::message, true, std::uint32_t{0}, FrameType::heartbeat);
   const Bytes commands = encode_commands({make_tap(1, 300, 299)});
   seeds.push_back(encode_message(FeedRequest{.commands = commands}));

@@ -1,6 +1,7 @@
 #include "client/decoding/synchronous_decoder.h"
 #include "client/gate/frame_comparison.h"
 #include "fuzz/fuzz_target.h"
+#include "fuzz/shard_record.h"
 #include "video/frame_signature.h"
 #include "video/h264/slice_header.h"
 #include "video/video_clip.h"
@@ -53,8 +54,9 @@ bool receive_shards(ByteView input) {
   WireReader reader(input);
   Tick tick = 0;
   while (!reader.get_remainder().empty()) {
-    FrameShard shard;
-    reader(shard);
+    ShardRecord record;
+    reader(record);
+    const FrameShard& shard = record.shard;
     if (std::optional<AssembledFrame> assembled = reader.is_valid() ? buffer.add_shard({}, shard) : std::nullopt) {
       tick = shard.tick;
       queue.add_frame(std::move(assembled->frame));
@@ -93,8 +95,8 @@ std::vector<Bytes> create_shard_sequences() {
       const MutableByteView shards = payload;
       encode_parity(layout, shards.first(layout.get_padded_size()), layout.data_count, shards.last(layout.shard_size));
       for (std::size_t index = first_index; index < first_index + layout.data_count; ++index) {
-        writer(FrameShard{tick, payload_size, static_cast<std::uint8_t>(index), 0,
-                          shards.subspan(index * layout.shard_size, layout.shard_size)});
+        writer(ShardRecord{{tick, payload_size, static_cast<std::uint8_t>(index), 0,
+                            shards.subspan(index * layout.shard_size, layout.shard_size)}});
       }
     }
   }
