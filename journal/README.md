@@ -27,6 +27,9 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [Stable playout](stable-playout.md)
 - [Presentation timing](presentation-timing.md)
 - [Pose prediction](pose-prediction.md)
+- [Second renderings](second-rendering.md)
+- [Reprojection](reprojection.md)
+- [Cues](cues.md)
 - [Learning stalls across players](stall-prior.md)
 - [Input deadlines](input-deadlines.md)
 - [Tap latency](tap-latency.md)
@@ -39,6 +42,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [A wire format that can grow](wire-format.md)
 - [Content versions](content-versions.md)
 - [UDP transport](udp-transport.md)
+- [The browser's transport](browser-transport.md)
 - [Datagram encryption](datagram-encryption.md)
 - [Datagrams without a session id](unlinkable-datagrams.md)
 - [Loss recovery](loss-recovery.md)
@@ -53,6 +57,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 
 - [Pooled renderers on their own threads](renderer-pool.md)
 - [Engine processes](engine-processes.md)
+- [One CPU controller](cpu-controller.md)
 - [Admission](admission.md)
 - [Who bears an overload](overload-priority.md)
 - [Slow servers](slow-servers.md)
@@ -84,6 +89,11 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [Players saw a diverged replica's world](feed-confirmation.md)
 - [Update flood](update-flood.md)
 - [Logic tier speed](logic-tier-speed.md)
+- [Parallel apply](parallel-apply.md)
+- [Bounding entries by apply time](apply-time-limit.md)
+- [The index of nearest entities](nearest-index.md)
+- [Large worlds](large-worlds.md)
+- [The nearby part of the directory](nearby-directory.md)
 - [The logic tier at 100,000 players](logic-tier-scale.md)
 - [The whole city on separate machines](full-city.md)
 - [Running on real hosts](real-hosts.md)
@@ -91,6 +101,9 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 ## Operation
 
 - [Local cluster, dashboard and report page](dashboard.md)
+- [Connecting a game's backend](backend.md)
+- [Timelines](timelines.md)
+- [Fleets of edges](fleets.md)
 - [What an operator sees and can undo](operator-view.md)
 - [Keeping keys in use and users' files](user-files-and-keys.md)
 

@@ -46,6 +46,15 @@ unfinished for lack of CPU, so only the 400 seeds of `simulator_test` have run w
 | E | Seed 300403: the simulator emptied a learner that held the only recovered log. | Fixed in the simulator |
 | F | [An edge never followed a recovery](bugs/restore/edge-started-before-a-recovery.md). | Fixed |
 
+Further batches ran on f724cab, from the seeds 3000000, 4000000, 5000000 and 6000000. They had 1,000, 5,000, 1,000 and 4,000 seeds on three, four, five and six voters. None lost an input.
+
+| Seeds | Cause | State |
+| --- | --- | --- |
+| 3000654, 4002954, 6001670 | [A corrupt incarnation file](bugs/restore/corrupt-incarnation-file.md) | Fixed |
+| 6000916, 6002936 | The only holder of a recovered log is isolated before any voter has copied it. The others must wait, and the simulator does not count that as an outage. | The manual states the wait. The checker is unchanged. |
+| 6002949 | One voter is dead, one is isolated, and two have just restarted. The checker probably counts one of them as ready too early. | Untraced |
+| 6003368 | A join takes 2.1 s. | Untraced |
+
 ## Real processes
 
 Each node ran in its own network namespace. Four clients recorded their acknowledgements, and every frame's digest of taps was checked against them. All runs shared a busy machine.
