@@ -105,6 +105,18 @@ TEST_F(CpuSupplyTest, a_trial_whose_arrivals_neither_fit_nor_disprove_the_limit_
   EXPECT_EQ(supply.get_trial_state(), TrialState::failed);
 }
 
+TEST_F(CpuSupplyTest, a_trial_ends_within_1200_ms_although_arrivals_continue) {
+  run_periods(6, 0.3, 30ms);
+  run_periods(10, 0.25);
+  supply.start_trial(now, AttemptKind::join, session_load);
+  for (int count = 0; count < 12; ++count) {
+    ASSERT_EQ(supply.get_trial_state(), TrialState::running);
+    supply.extend_trial(now);
+    run_periods(1, 0.25);
+  }
+  EXPECT_EQ(supply.get_trial_state(), TrialState::passed);
+}
+
 TEST_F(CpuSupplyTest, failed_trials_back_off_to_40_s_and_handovers_wait_for_3_minutes) {
   run_periods(6, 0.3, 30ms);
   const auto measure_wait_s = [&](AttemptKind kind) {

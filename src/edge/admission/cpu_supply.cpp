@@ -57,7 +57,7 @@ void CpuSupply::record_stall(const Stall& stall, bool is_late) {
   if (stalls_.size() > stall_count_max) {
     stalls_.pop_front();
   }
-  if (stall.length >= long_stall_min && interval <= load_window &&
+  if (stall.length >= long_stall_min && interval > Duration{} && interval <= load_window &&
       (is_late || limit_ || are_stalls_persistent(stall.end_time))) {
     if (const StallSeries series = find_series(interval, long_stall_min); series.stall_count >= measuring_stall_count) {
       set_limit(stall.end_time, series.load, series.period);
@@ -155,11 +155,12 @@ void CpuSupply::start_trial(TimePoint now, AttemptKind kind, double session_load
   }
   allowance_ = get_allowance_max(session_load);
   trial_state_ = TrialState::running;
+  trial_start_time_ = now;
   extend_trial(now);
 }
 
 void CpuSupply::extend_trial(TimePoint now) {
-  trial_end_time_ = now + 2 * load_window;
+  trial_end_time_ = std::min(now, trial_start_time_ + 2 * load_window) + 2 * load_window;
 }
 
 double CpuSupply::get_paced_core_count(TimePoint now) const {

@@ -44,7 +44,7 @@ class CpuSupply {
   /// Raises the allowance to what can disprove the limit, for a refused arrival, unless a test of it is too recent.
   /// The trial fails if the limit shows again.
   void start_trial(TimePoint now, AttemptKind kind, double session_load);
-  /// Lets a running trial last long enough for an arrival to show the limit.
+  /// Lets a running trial last long enough for an arrival to show the limit, up to twice its least duration.
   void extend_trial(TimePoint now);
 
   /// Returns the state of the latest trial.
@@ -90,6 +90,7 @@ class CpuSupply {
   std::optional<Limit> limit_;
   double allowance_ = std::numeric_limits<double>::infinity();
   TrialState trial_state_ = TrialState::passed;
+  TimePoint trial_start_time_;
   TimePoint trial_end_time_;
   std::deque<Stall> stalls_;
   TimePoint persistent_stall_time_ = distant_past;
