@@ -81,8 +81,8 @@ twinrender_frame_format twinrender_engine_get_frame_format(const twinrender_engi
 /// Call it once, when the first frame will take no longer than later ones.
 twinrender_result twinrender_engine_report_ready(twinrender_engine* engine, uint32_t flags);
 /// Waits up to timeout_ms for the next request, or without limit if that is negative. Returns TWINRENDER_EMPTY after a
-/// timeout, a signal or a liveness check, so an idle engine must keep calling it. Up to 8 requests may be incomplete,
-/// of which 3 render.
+/// signal or a timeout, which may end early. It also answers the edge's liveness checks, so an idle engine must keep
+/// calling it. Up to 8 requests may be incomplete, of which 3 render.
 twinrender_result twinrender_engine_receive_request(twinrender_engine* engine, int timeout_ms,
                                                     twinrender_request* request);
 /// Adds a Cue of cue.h to the oldest incomplete request, which must render. Only the thread that completes requests may

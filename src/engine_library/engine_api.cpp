@@ -128,18 +128,22 @@ twinrender_result twinrender_engine_receive_request(twinrender_engine* engine, i
   if (engine == nullptr || request == nullptr) {
     return TWINRENDER_ERROR_INVALID_ARGUMENT;
   }
-  pollfd descriptor{engine_socket_descriptor, POLLIN};
-  if (const int count = poll(&descriptor, 1, timeout_ms); count <= 0) {
-    return count == 0 || errno == EINTR ? TWINRENDER_EMPTY : TWINRENDER_ERROR_SYSTEM;
-  }
-  EngineRequest message;
-  const ssize_t size = recv(engine_socket_descriptor, &message, sizeof message, MSG_DONTWAIT);
-  if (size != sizeof message) {
-    return size < 0 ? convert_socket_error() : TWINRENDER_ERROR_SESSION_CLOSED;
-  }
-  if (message.type == engine_ping_type) {
-    const twinrender_result result = twinrender_engine_complete_request(engine, 0);
-    return result == TWINRENDER_OK ? TWINRENDER_EMPTY : result;
+  EngineRequest message{.type = engine_ping_type};
+  for (bool is_first = true; message.type == engine_ping_type; is_first = false) {
+    // After a liveness check, a bounded wait ends early rather than late.
+    pollfd descriptor{engine_socket_descriptor, POLLIN};
+    if (const int count = poll(&descriptor, 1, is_first ? timeout_ms : std::min(timeout_ms, 0)); count <= 0) {
+      return count == 0 || errno == EINTR ? TWINRENDER_EMPTY : TWINRENDER_ERROR_SYSTEM;
+    }
+    const ssize_t size = recv(engine_socket_descriptor, &message, sizeof message, MSG_DONTWAIT);
+    if (size != sizeof message) {
+      return size < 0 ? convert_socket_error() : TWINRENDER_ERROR_SESSION_CLOSED;
+    }
+    const twinrender_result result =
+        message.type == engine_ping_type ? twinrender_engine_complete_request(engine, 0) : TWINRENDER_OK;
+    if (result != TWINRENDER_OK) {
+      return result;
+    }
   }
   *request = convert_request(*engine, message);
   return TWINRENDER_OK;

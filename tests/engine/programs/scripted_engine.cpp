@@ -87,11 +87,7 @@ int main(int /*argc*/, char** argv) {  // NOLINT(bugprone-exception-escape): an 
   std::uint64_t request_count = 0;
   bool has_been_reset = false;
   std::size_t incomplete_count = 0;
-  twinrender_request request;
-  for (twinrender_result result; (result = twinrender_engine_receive_request(engine, -1, &request)) >= 0;) {
-    if (result == TWINRENDER_EMPTY) {
-      continue;
-    }
+  for (twinrender_request request; twinrender_engine_receive_request(engine, -1, &request) == TWINRENDER_OK;) {
     if (++request_count == 1) {
       handle_first_frame(behavior, memory_descriptor);
     }
