@@ -35,3 +35,12 @@ to 40 s after trials have failed, and optional handovers return only after 3 min
 keeps frame rates low for 160 s.
 
 Not built: reading stolen or idle time from `/proc/stat`. On a machine whose cores are all busy, it would refuse every arrival although frames are on time.
+
+## A full edge that stalls for 33 ms
+
+Its players miss 0.94 to 1.09 refreshes each over ten seeds, against a goal of 1. No change met the goal, and none was kept:
+
+| Change | Missed per player and stall |
+| --- | --- |
+| A backlog skips frames 2, 4 or 6 ms earlier | Up to 1.09, 1.38 and 1.52 |
+| Deferral of the newest sessions starts after 600 ms instead of 250 | Up to 1.05, and 1.04 without keepalives |

@@ -64,6 +64,21 @@ fence of 4 ms cost 17% of the frames.
 
 **An edge crashed when it stopped during a long load**, because `main` destroyed the game under the thread. A reviewing model found it. The process now ends without destructors in that case.
 
+## Why handovers froze on real processes
+
+The client adds the render latency to the round trip, but keeps its lead below two ticks for the pose age. A latency of 8 ms thus leaves 17 ms of playout delay instead of 25.
+The simulator had not shown it because its edges never stalled. With six edges that together stall twice per second, these many of 100 simulated handovers froze:
+
+| Stall | No latency | 8 ms | 8 ms, and the worker polls when a request arrives |
+| --- | --- | --- | --- |
+| 14 ms | 0 | 0 | 0 |
+| 16 ms | Not run | 7 | 0 |
+| 18 ms | 0 | 17 | 7 |
+| 20 ms | Not run | 31 | 20 |
+
+A request had waited up to 4 ms for the worker's timer. The rest of the latency can only come out of the pose age, which would be 52 ms, against a guard of 50. A second
+rendering could hide that for games that have one, and was not built for this case.
+
 ## Open
 
 [The CPU controller](cpu-controller.md) handles pooled renderers that overload their cores or their device.

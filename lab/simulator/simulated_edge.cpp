@@ -182,9 +182,14 @@ void SimulatedEdge::receive_datagram(const Address& source, ByteView datagram) {
   const std::size_t named_index = datagram.size() > worker_index_offset ? datagram[worker_index_offset] : 0;
   const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
   const bool is_handshake = header && header->type == DatagramType::handshake_request;
-  auto& socket = is_handshake ? handshake_socket_ : workers_[named_index < workers_.size() ? named_index : 0].socket;
+  const std::size_t worker_index = named_index < workers_.size() ? named_index : 0;
+  auto& socket = is_handshake ? handshake_socket_ : workers_[worker_index].socket;
   if (socket.size() < (is_handshake ? handshake_datagram_count_max : socket_datagram_count_max)) {
     socket.emplace_back(source, Bytes(datagram.begin(), datagram.end()));
+  }
+  if (!is_handshake && node_->should_poll_on_arrival(worker_index)) {
+    workers_[worker_index].poll_time = std::min(workers_[worker_index].poll_time, read_clock());
+    wake_worker(worker_index);
   }
 }
 

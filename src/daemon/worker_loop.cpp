@@ -1,5 +1,6 @@
 #include "daemon/worker_loop.h"
 
+#include <poll.h>
 #include <sys/socket.h>
 
 #include "runtime/system_random.h"
@@ -56,11 +57,23 @@ void WorkerLoop::wait_for_poll(EdgeNode& node, TimePoint poll_time) {
     if (node.send_completed_frame(worker_index_, now)) {
       socket_->flush();
       node.record_busy_time(worker_index_, Clock::now() - now);
-    } else if (now >= poll_time || !completion_signal_.wait_until(poll_time)) {
+    } else if (now >= poll_time || !wait_for_completion(poll_time - now, node.should_poll_on_arrival(worker_index_))) {
       return;
     }
     now = Clock::now();
   }
+}
+
+bool WorkerLoop::wait_for_completion(Duration timeout, bool should_watch_socket) {
+  std::array<pollfd, 2> descriptors{{{completion_event_.get_value(), POLLIN}, {socket_->get_descriptor(), POLLIN}}};
+  const timespec time{timeout / 1s, timeout % 1s / 1ns};
+  ppoll(descriptors.data(), should_watch_socket ? 2 : 1, &time, nullptr);
+  if ((descriptors[1].revents & POLLERR) != 0) {
+    // It discards the error, which would end every wait.
+    socket_->wait_for_datagram({});
+  }
+  eventfd_t count = 0;
+  return descriptors[0].revents != 0 && eventfd_read(completion_event_.get_value(), &count) == 0;
 }
 
 bool WorkerLoop::run_pass(EdgeNode& node, const std::function<void()>& poll_site) {

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <sys/eventfd.h>
+
 #include <functional>
 #include <stop_token>
 
-#include "daemon/wake_signal.h"
 #include "edge/edge_node.h"
+#include "engine_process/owned_descriptor.h"
 #include "runtime/udp_socket.h"
 
 namespace twinrender {
@@ -26,7 +28,7 @@ class WorkerLoop final : public DatagramSender {
   void run(EdgeNode& node, const std::stop_token& stop_token, const std::function<void()>& poll_site);
   void send_segments(const Address& destination, ByteView data, std::size_t segment_size) override;
   /// See EdgeHost::wake_worker().
-  void wake_up() { completion_signal_.notify(); }
+  void wake_up() { eventfd_write(completion_event_.get_value(), 1); }
   /// Thread-safe.
   [[nodiscard]] std::uint64_t count_dropped_datagrams() const;
   [[nodiscard]] const UdpSocket& get_socket() const { return *socket_; }
@@ -37,8 +39,11 @@ class WorkerLoop final : public DatagramSender {
  private:
   /// Returns true if frames are still due.
   bool run_pass(EdgeNode& node, const std::function<void()>& poll_site);
-  /// Sleeps until poll_time, except to send the frames that renderers complete meanwhile.
+  /// Sleeps until poll_time, except to send the frames that renderers complete meanwhile. See also
+  /// EdgeNode::should_poll_on_arrival().
   void wait_for_poll(EdgeNode& node, TimePoint poll_time);
+  /// Returns false if timeout has passed without a completion, or if should_watch_socket and a datagram waits.
+  bool wait_for_completion(Duration timeout, bool should_watch_socket);
   /// Answers requests within EdgeNode::get_handshake_load(). The kernel drops those that its buffer cannot hold.
   void answer_handshakes(EdgeNode& node);
   void pass_datagram(EdgeNode& node, const Address& source, MutableByteView datagram) const;
@@ -53,7 +58,7 @@ class WorkerLoop final : public DatagramSender {
   std::size_t batch_frame_count_ = 1;
   TimePoint next_handshake_time_;
   Duration handshake_time_{};
-  WakeSignal completion_signal_;
+  OwnedDescriptor completion_event_{check_system_call(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")};
   /// Of the last datagram or frame.
   TimePoint activity_time_;
 };

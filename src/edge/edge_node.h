@@ -35,6 +35,11 @@ class EdgeNode {
   bool send_completed_frame(std::size_t worker_index, TimePoint now) {
     return workers_.get_worker(worker_index).send_completed_frame(now);
   }
+  /// True if the host should poll the worker as soon as a datagram arrives. Its renderers' latency takes a part of each
+  /// frame's deadline margin, and a wake-up costs little beside such a frame.
+  [[nodiscard]] bool should_poll_on_arrival(std::size_t worker_index) const {
+    return workers_.get_worker(worker_index).should_poll_on_arrival();
+  }
   /// Reports time that the worker's thread spent outside its sleep. Admission derives the cost of a session from it.
   void record_busy_time(std::size_t worker_index, Duration busy_time);
   /// host outlives this object. Without one, admission knows only the workers' busy time.

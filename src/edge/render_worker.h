@@ -35,6 +35,10 @@ class RenderWorker {
   /// Returns false if datagram names no instance of this worker or is invalid.
   bool handle_datagram(TimePoint now, const Address& source, MutableByteView datagram);
   /// See EdgeNode.
+  [[nodiscard]] bool should_poll_on_arrival() const {
+    return context_.render_latency_ms * 1ms >= context_.poll_interval / 2;
+  }
+  /// See EdgeNode.
   bool send_completed_frame(TimePoint now);
   /// See EdgeNode::poll_worker().
   std::size_t poll(TimePoint now, std::size_t frame_count_max, RenderLimits limits);

@@ -135,6 +135,7 @@ struct WorkerContext {
   ReplayBudget replay_budget{poll_interval};
   /// An instance may have poses that replay_budget did not cover.
   bool has_pending_replay = false;
+  std::uint8_t render_latency_ms = 0;  ///< Of the pooled renderer that last completed a frame.
   TimePoint lateness_end_time = distant_past;
   TimePoint link_wait_end_time = distant_past;
   std::size_t long_path_count = 0;  ///< Of the instances whose last update had StreamUpdate::is_path_long.

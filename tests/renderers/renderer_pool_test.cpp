@@ -1,5 +1,6 @@
 #include "edge/renderers/load_estimator.h"
 #include "renderers/engine_fixture.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -26,6 +27,48 @@ TEST_F(RendererPoolTest, handovers_meet_the_guards_of_the_reference_link) {
   EXPECT_LE(evaluation.get_figure("predicted_frames_percent"), 0.5);
   EXPECT_LE(evaluation.get_figure("pose_age_p99_ms"), 50);
   EXPECT_TRUE(have_promises_held(evaluation));
+}
+
+TEST_F(RendererPoolTest, no_handover_freezes_on_a_lossless_link) {
+  for (const bool is_async : {true, false}) {
+    is_asynchronous = is_async;
+    Scenario scenario = create_street(6, 80);
+    add_arrivals(scenario, 42, join_time_s, 0.3, 0, 1500);
+    start_cluster(scenario);
+    cluster->run_to_end();
+    const Evaluation evaluation = cluster->evaluate_run();
+    EXPECT_GE(evaluation.get_figure("handover_count"), 200);
+    EXPECT_EQ(evaluation.get_figure("frozen_handover_count"), 0) << "is_async=" << is_async;
+    EXPECT_EQ(evaluation.get_figure("missed_refresh_count"), 0) << "is_async=" << is_async;
+  }
+}
+
+class StalledEngines : public RendererPoolTest {
+ protected:
+  /// The six edges together stall twice per second.
+  double count_frozen_handovers(Duration stall_time) {
+    Scenario scenario = create_street(6, 60);
+    scenario.link = {};
+    add_arrivals(scenario, 20, join_time_s, 0.3, 0, 1500);
+    start_cluster(scenario);
+    for (SeededRandom random(1); cluster->get_time() < 58s;) {
+      cluster->get_sites()[random.draw<std::uint32_t>() % scenario.sites.size()]->stall(stall_time);
+      cluster->advance_time(from_seconds(random.draw_uniform(0, 1)));
+    }
+    cluster->run_to_end();
+    const Evaluation evaluation = cluster->evaluate_run();
+    EXPECT_EQ(evaluation.get_figure("handover_count"), 100);
+    return evaluation.get_figure("frozen_handover_count").value();
+  }
+};
+
+TEST_F(StalledEngines, stalls_of_16_ms_freeze_no_handover) {
+  EXPECT_EQ(count_frozen_handovers(16ms), 0);
+}
+
+TEST_F(StalledEngines, known_issue_the_stalls_that_an_inline_renderer_tolerates_freeze_no_handover) {
+  const double frozen_count = count_frozen_handovers(20ms);
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(frozen_count, 0));
 }
 
 TEST_F(RendererPoolTest, the_24_players_of_a_dead_server_recover_within_500_ms_beside_a_burst_of_joins) {

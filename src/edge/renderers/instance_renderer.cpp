@@ -66,7 +66,7 @@ std::optional<CompletedFrame> InstanceRenderer::take_completed_frame(TimePoint n
   std::optional<CompletedFrame> frame = slot_->take_completed_frame();
   if (frame) {
     --in_flight_count_;
-    record_.render_latency_ms = latency_.add_sample(now - frame->submission_time);
+    record_.render_latency_ms = context_.render_latency_ms = latency_.add_sample(now - frame->submission_time);
   }
   return frame;
 }
