@@ -17,3 +17,26 @@ frames with their old pose, and the library left the correction to each applicat
 - **The stand-in game samples up to four views of a quarter turn**, on a grid that is fixed in the world. A turn thus still shifts the
   image by whole pixels, which the lossless codec needs. Its image is up to half a pixel from its pose, 0.4° at 128x72, and it has no
   roll. The displayed view error compares poses, and includes neither.
+
+## Results
+
+Simulated, with the recorded head, 40 ms blackouts, second renderings and 200 players for 60 s. No run on real processes was made.
+
+| Projection | Displayed view error p99 | Uncovered frames |
+| --- | --- | --- |
+| Equirectangular | 0.12° | 0.16% |
+| Perspective, with roll | 0.12° | 0.07% |
+
+CPU time from `rendering_benchmark`, on a loaded host:
+
+| Step | 128x72 | 640x360 |
+| --- | --- | --- |
+| The matrix | 0.24 µs | 0.24 µs |
+| Resampling | 160 µs before vectorization | 2.1 ms; 3.8 ms before vectorization |
+| The stand-in's rendering at 90° and at 107° | 3 and 24 µs | 0.8 and 3.7 ms |
+
+Evaluating the matrix once per 16 samples took 2.6 ms, and was dropped for the exact version. The four taps are scalar loads, so the
+resampler is far from the memory's limit; a display of 1080p needs the matrix and a GPU.
+
+Reprojected frames were compared by eye, by a model, with renderings at the displayed pose. Buildings, sprites and the ground coincide.
+At 128x72 the picture is visibly softer, the score and the reticle move with the correction, and an uncovered border shows as streaks.

@@ -46,3 +46,57 @@ The first three rows are from a design study on real processes, with 300 players
   3,500. They now count as one more repair when parity is sized.
 - On a link that stalls for two thirds of the time, most arrived too late and only added bytes. The client now pauses for 1 to 16 s once
   fewer than half of 30 are displayed.
+
+## The steady delay
+
+- A long path had a fixed 48 ms of playout delay, which made its pose age 69 ms and every frame predicted. It now keeps the delay that
+  a pose age of three ticks allows, and gets more only from measured gaps or loss. In the simulator, with 7 ms one way, predicted
+  frames fell from 100% to 13% and bytes from 1,366 to 847. Keeping the 48 ms would have needed a second rendering of every tick.
+- The edge's time for a frame was part of the round trip, and with the decode time it made every H.264 path long. The status now has
+  the time at which the frame leaves, and states the work separately. Tap latency p99 fell from 149 to 103 ms.
+- Slow decoders had relied on counting as a long path. A decode time above a third of a tick now asks for the whole budget itself.
+- Giving random loss bursts the whole budget everywhere, instead of 75%, broke the tap guard in three tests. The share stayed.
+- Without the fixed delay, a long path with 10% loss had no time for retransmissions, so loss there adds one round trip.
+
+## Results
+
+[The manual](../docs/radio-links.md#figures) has one run per condition on real processes. With 40 ms blackouts, the previous build had a
+pose age of 136 ms at p99 and 40.0 µs per frame, so the second renderings cost 23%. Runs on a host with 48% stolen CPU time missed
+half of all refreshes, with under 1% of second renderings, and show nothing else.
+
+Simulated, with 200 players, 60 s and about 120 handovers:
+
+| Condition | Freeze p99.9 | Missed | Pose age p50 / p99 / in windows | Tap p99 | Bytes |
+| --- | --- | --- | --- | --- | --- |
+| 7 ms one way | 0 | 0.0009% | 52 / 52 / 52 | 147 | 847 |
+| 40 ms blackouts | 0 | 0.0009% | 36 / 36 / 36 | 147 | 892 |
+| 12 ms one way, 2% loss in bursts of 20 ms | 0 | 0.022% | 52 / 152 / 169 | 196 | 1,861 |
+| The same in bursts of 4 datagrams | 0 | 0.006% | 52 / 152 / 169 | 195 | 1,828 |
+
+**Open.** On real processes the loss bursts froze 33 ms at p99, where the earlier runs below had 0. The load generator, which now decodes
+twice the frames, was late, and first renderings have less parity. The two causes were not separated.
+
+## The radio conditions before
+
+Rush hours of 2,000 players on real processes, each on 16 AMD EPYC cores with about 1,700 handovers. Cells give the
+worst of three seeds, in milliseconds:
+
+```sh
+benchmarks/radio_conditions.py build/release/bin/twinrender result
+```
+
+| Condition | Freeze p99 / p99.9 | Missed refreshes | Tap latency p99 | View error p99 | Bytes per frame |
+| --- | --- | --- | --- | --- | --- |
+| Reference link | 0 / 0 | 0.0028% | 95 | 0.2° | 937 |
+| 40 ms blackout at each boundary | 0 / 0 | 0.0019% | 147 | 0.7° | 946 |
+| The same on longer paths | 0 / 0 | 0.0003% | 149 | 0.8° | 911 |
+| Blackouts of 26 to 88 ms | 0 / 33 | 0.0018% | 180 | 1.0° | 947 |
+| 12 ms one way, 2% loss in bursts of 4 | 0 / 0 | 0.0036% | 197 | 2.7° | 1,981 |
+| The same in bursts of 20 ms | 0 / 150 | 0.024% | 197 | 2.7° | 2,120 |
+| Backhauls of 2 to 28 ms | 0 / 0 | 0.0022% | 125 | 0.2° | 957 |
+| An 80 ms stall every second | 0 / 0 | 0.0058% | 195 | 1.8° | 915 |
+| Edges pause 40 ms every 2 s | 0 / 0 | 0.0017% | 148 | 1.0° | 908 |
+
+At least 99.3% of the blackouts cost no refresh. The machine lost at most 1% of its CPU time. Earlier runs
+[missed guards at 4 to 5%](input-deadlines.md#real-processes), and
+[the freeze limit at 10 to 27%](stable-playout.md#the-radio-conditions-under-stolen-time).

@@ -104,6 +104,14 @@ INSTANTIATE_TEST_SUITE_P(CreationAndDecodeTimes, SlowDecoder,
                                               times.param.decode_time / 1ms);
                          });
 
+TEST(SlowDecoderLimit, a_twin_that_falls_behind_its_refreshes_continues_at_a_keyframe) {
+  // With these seeds, the gate takes longer than the slack that the decoder's creation leaves.
+  for (const std::uint64_t seed : {37, 201, 224, 225, 246, 272}) {
+    SCOPED_TRACE(seed);
+    expect_handovers_without_freeze(run_with_decoder({60ms, 9ms}, seed), 2);
+  }
+}
+
 TEST(SlowDecoderLimit, a_twin_without_decoder_time_does_not_freeze_the_source) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     EXPECT_EQ(run_with_decoder({20ms, 15ms}, seed).get_figure("missed_refresh_count"), 0) << "seed=" << seed;

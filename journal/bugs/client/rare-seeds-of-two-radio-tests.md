@@ -10,4 +10,9 @@
 In the first, the frames match, so the switch is probably withheld because the twin's next decode is always urgent: two decodes of 9 ms exceed a tick. The
 cancellation is reported as `similarity_below_threshold`, which misleads. The second was not traced.
 
-**Open.** Both assertions are expected failures at that seed.
+**Fix of the first.** Two decodes of 9 ms take 1.3 ms more than a tick, so a twin that had once missed its refresh never caught up. Seed 10
+passed again after an unrelated change, but 6 of 300 seeds still failed. Such a twin now drops its backlog and continues at a keyframe,
+which restores its whole slack.
+
+**The second** has 149 ms in all of 50 seeds since hedged recoveries and the new steady delay changed the random draws. Its cause was
+not found. Both assertions are ordinary again.

@@ -77,6 +77,13 @@ std::optional<PresentedFrame> Presenter::present_frame(TimePoint now, TimePoint 
     queue.expire_through(expired_tick);
     queue.discard_through(displayed_tick_);
   });
+  // While two decodes exceed a tick, a twin that has missed a refresh falls further behind. A keyframe restores its
+  // slack.
+  if (Stream* twin = attempts_.get_twin(); has_frame_to_decode(twin) && !attempts_.is_replacing_source() &&
+                                           twin->get_decode_queue()->get_next_tick() <= due_tick &&
+                                           2 * context_.playout.get_decode_time() > tick_period) {
+    twin->get_decode_queue()->fail_accepted_frames();
+  }
   if (frame == nullptr) {
     return std::nullopt;
   }

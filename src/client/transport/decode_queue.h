@@ -70,6 +70,8 @@ class DecodeQueue : public std::enable_shared_from_this<DecodeQueue> {
   /// Starts a decoder if there is none, and submits the next frame if it is ready. Requires has_work(). Calls must not
   /// overlap. The other methods may be called while run_unlocked runs.
   void decode_next_frame(TimePoint now, const UnlockedRunner& run_unlocked);
+  /// The decoder has rejected a frame or has fallen too far behind, so the stream needs a keyframe.
+  void fail_accepted_frames();
   /// Takes a report of this queue's decoder.
   ReportResult handle_report(TimePoint now, const DecoderReport& report);
 
@@ -85,8 +87,6 @@ class DecodeQueue : public std::enable_shared_from_this<DecodeQueue> {
   }
   [[nodiscard]] bool is_decoder_blocked() const { return is_decoder_starting_ || is_full(); }
   void accept_frames();
-  /// The decoder has rejected a frame or has fallen too far behind, so the stream needs a keyframe.
-  void fail_accepted_frames();
   void start_decoder(TimePoint now, const UnlockedRunner& run_unlocked);
   void submit_next_frame(TimePoint now, const UnlockedRunner& run_unlocked);
   /// Removes the pending frame of tick and those before it. Returns nothing if tick is not pending.
