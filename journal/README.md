@@ -14,6 +14,8 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [Several servers per site](sibling-servers.md)
 - [Position fixes](position-fixes.md)
 - [Thrashing](thrashing.md)
+- [Hedged recovery](hedged-recovery.md)
+- [Evacuations and drains](evacuation.md)
 - [Handovers under hard conditions, on real processes](handover-matrix.md)
 
 ## Client

@@ -49,3 +49,15 @@ Simulated, with 400 players and four kills, or with the 40 players of `HedgedRec
 A pause of 40 to 100 ms that no client has learned costs one admission per player at a neighbor, for about the length of the pause, and an attach and
 a detach in the log. A hedge takes only spare capacity and a ready renderer: it claims no headroom, and passes over draining and penalized servers.
 A pause of 110 to 210 ms now moves the players without the gate, up to three times in 30 s.
+
+## Recoveries at 60% loss
+
+About one in 1,000 took over 2 s, and the test of that had become an expected failure. The hedge's changes removed most of them: attach requests are
+repeated on their own timer, not at the next tick, and the dead source takes no retransmitted probes for 400 ms. Of 12,000 simulated recoveries, the longest then took 1,434 ms, but the test's 300
+seeds still had a late one. In the longest, no probe was answered for over 1 s, while the retransmissions backed off to 160 ms. If the source was losing datagrams, they now keep
+the rate of one per tick until an attempt could no longer meet the deadline. None of the 12,000 recoveries of those seeds is then late.
+
+## Not done
+
+The detectors for a lagging feed and for a source without frames keep their inference. Stating each edge's time since its last feed outage would replace the tolerance after
+a restart of the logic tier. It would not replace the one for the backlog that follows, which only a city of 40,000 players has shown.

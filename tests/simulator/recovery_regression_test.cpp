@@ -1,7 +1,6 @@
 // Failures that random seeds and fault scenarios found, reduced to scripts. journal/simulator.md and
 // journal/fault-check.md describe them.
 #include "protocol/datagram.h"
-#include "support/known_issue.h"
 #include "support/simulated_street.h"
 
 namespace twinrender {
@@ -82,21 +81,17 @@ std::uint64_t count_late_recoveries_at_60_percent_loss(std::uint64_t seed) {
   return cluster.evaluate_run().violations.get_entry(Promise::recovery).count;
 }
 
-TEST(Recovery, succeeds_in_time_for_99_5_percent_on_a_link_that_loses_most_datagrams) {
-  std::uint64_t late_count = 0;
-  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
-    late_count += count_late_recoveries_at_60_percent_loss(seed);
-  }
-  EXPECT_LE(late_count, 2);
-}
+/// The parameter is the first of seed_count seeds.
+class LossyRecovery : public testing::TestWithParam<std::uint64_t> {
+ public:
+  static constexpr std::uint64_t seed_count = 50;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, LossyRecovery, testing::Range<std::uint64_t>(1, 301, LossyRecovery::seed_count));
 
-/// About one recovery in 1,000 is late by chance. See journal/loss-recovery.md.
-TEST(RecoveryKnownIssue, always_succeeds_in_time_on_a_link_that_loses_most_datagrams) {
-  std::uint64_t late_count = 0;
-  for (std::uint64_t seed = 1; seed <= 300 && late_count == 0; ++seed) {
-    late_count = count_late_recoveries_at_60_percent_loss(seed);
+TEST_P(LossyRecovery, succeeds_in_time_on_a_link_that_loses_most_datagrams) {
+  for (std::uint64_t seed = GetParam(); seed < GetParam() + seed_count; ++seed) {
+    EXPECT_EQ(count_late_recoveries_at_60_percent_loss(seed), 0) << "seed=" << seed;
   }
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(late_count, 0));
 }
 
 TEST(Recovery, twin_whose_release_is_lost_frees_its_session_within_a_second) {

@@ -10,6 +10,6 @@ The recovery that followed stayed a twin until the display resumed, so it blocke
 **Fix of the recovery.** It completes at a frame that was due within the pause. The tests are `PausedDisplay.completes_a_recovery` and
 `.gets_acknowledgements_*`, which were seen to fail without it.
 
-**The drain stays open** (`PausedDisplay.known_issue_leaves_a_draining_edge`). A paused client that switched at its twin's first granted frame ended the drain. But
+**The drain stayed open at first.** A paused client that switched at its twin's first granted frame ended the drain. But
 another tester (a model) showed that a pause of 1.3 s then put 12 of 12 players on an edge with wrong colors, where they stayed, and 10 of 12 on a lossy one.
-A wrong picture is worse than a slow drain, so that part was undone. Comparing frames that are not displayed was not tried.
+A wrong picture is worse than a slow drain, so that part was undone. The drain was [fixed later](../../evacuation.md#drains), by comparing frames that are not displayed.

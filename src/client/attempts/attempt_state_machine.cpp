@@ -18,17 +18,11 @@ constexpr int late_replacement_count_max = 3;
 /// A queue on the radio passes a frame of either stream now and then, but not this many of one and none of the other.
 constexpr int starvation_frame_count_min = 4;
 constexpr Duration matching_timeout = get_tick_duration(180);
-/// What remains of matching_timeout after any load and warm-up of the twin's renderer.
-constexpr Duration comparison_timeout_min = 2s;
 /// A renderer may take this long to load and warm up, besides twice its edge's first estimate. The edge replaces a load
 /// that hangs, and a player without frames leaves as soon as another edge is faster, so this only frees capacity.
 constexpr Duration preparation_margin = 10s;
-/// Bounds what a queue adds to the timeouts of an attempt. A longer one outlasts the address cookie.
-constexpr Duration queueing_delay_max = 3s;
-/// Parity and resends repair up to about this share of lost datagrams.
-constexpr float loss_share_excess_max = 0.12F;
-/// Below this, a few retransmissions get a request through, and more would only fill a slow uplink.
-constexpr float heavy_loss_share = 0.15F;
+/// Parity and retransmissions repair up to about this ratio of lost datagrams.
+constexpr float repairable_loss_ratio = 0.12F;
 /// Outlasts the effect of one loss burst.
 constexpr Duration lossy_twin_timeout = 1s;
 
@@ -211,21 +205,15 @@ void AttemptStateMachine::update_search(TimePoint now) {
     search_ = std::make_unique<SiteSearch>(now, create_search_environment(context_),
                                            source_ ? AttemptKind::recovery : AttemptKind::join,
                                            source_ ? std::min(source_->get_round_trip(), long_round_trip) : Duration{});
-    if (source_ && !source_->get_end()) {
-      search_->set_source(source_->get_site().id);
-    }
-    if (should_limit_retransmissions()) {
-      search_->limit_retransmission_rate(now);
+    if (source_) {
+      search_->set_source(source_->get_end() ? std::string{} : source_->get_site().id,
+                          source_->get_loss_share() >= repairable_loss_ratio);
     }
   }
   if (search_->is_prolonged(now)) {
     context_.include_unlisted_sites();
   }
   search_->send_probes(now);
-}
-
-bool AttemptStateMachine::should_limit_retransmissions() const {
-  return search_ && source_ && source_->get_loss_share() < heavy_loss_share;
 }
 
 void AttemptStateMachine::advance_from(TimePoint now, Idle& state) {
@@ -310,7 +298,7 @@ void AttemptStateMachine::advance_from(TimePoint now, Matching& state) {
     fail_attempt(now, AttemptReason::link_congested);
   } else if (now - attempt_->start_time > lossy_twin_timeout && is_twin_lossy()) {
     fail_attempt(now, AttemptReason::twin_lossy);
-  } else if (!try_await_twin(now, comparison_timeout_min, state.deadline)) {
+  } else if (!try_await_twin(now, recovery_deadline, state.deadline)) {
     fail_attempt(now, attempt_->comparison.gate.get_last_scores() ? AttemptReason::similarity_below_threshold
                                                                   : AttemptReason::twin_late);
   }
@@ -547,7 +535,7 @@ std::optional<AttemptReason> AttemptStateMachine::find_twin_failure(TimePoint no
 }
 
 Duration AttemptStateMachine::get_queueing_delay() const {
-  return search_ && attempt_ ? std::min(search_->get_queueing_delay(attempt_->destination.tag), queueing_delay_max)
+  return search_ && attempt_ ? std::min(search_->get_queueing_delay(attempt_->destination.tag), recovery_deadline)
                              : Duration{};
 }
 
@@ -574,7 +562,7 @@ Stream* AttemptStateMachine::get_displayable_twin(TimePoint now) const {
 }
 
 bool AttemptStateMachine::is_twin_lossy() const {
-  return source_ && get_twin()->get_loss_share() > source_->get_loss_share() + loss_share_excess_max;
+  return source_ && get_twin()->get_loss_share() > source_->get_loss_share() + repairable_loss_ratio;
 }
 
 bool AttemptStateMachine::is_near_handover() const {

@@ -94,8 +94,6 @@ class AttemptStateMachine {
   void record_twin_frame(TimePoint now);
   /// Keeps a search running exactly while the source is not healthy.
   void update_search(TimePoint now);
-  /// True during the search for a source's replacement, unless the link was losing many datagrams.
-  [[nodiscard]] bool should_limit_retransmissions() const;
   [[nodiscard]] bool has_source_failed() const { return health_ > SourceHealth::suspect; }
   /// True while a silent source needs a replacement, but may still return.
   [[nodiscard]] bool is_hedge_due(TimePoint now) const {

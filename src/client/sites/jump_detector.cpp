@@ -8,8 +8,6 @@ namespace {
 /// A jump that no vehicle can make means that the track or the outliers are wrong. They must then last as long as the
 /// track has, up to this.
 constexpr Duration implausible_jump_time_max = 8s;
-/// A receiver repeats a cached fix, but also that of a player who stands still.
-constexpr Duration repeated_jump_time = implausible_jump_time_max;
 
 bool is_reachable(const PositionSample& start, const PositionSample& end, double tolerance_m) {
   return get_distance_m(start.position, end.position) <=
@@ -52,7 +50,8 @@ bool JumpDetector::add_outlier(const PositionSample& sample, bool is_repeated, d
 bool JumpDetector::is_confirmed(const OutlierRun& run) const {
   const Duration duration = run.last.time - run.first.time;
   if (has_varying_samples_ && run.distinct_sample_count < jump_sample_count) {
-    return duration >= repeated_jump_time;
+    // A receiver repeats a cached fix, but also that of a player who stands still.
+    return duration >= implausible_jump_time_max;
   }
   const Duration track_age = last_measurement_.time - track_start_time_.value_or(last_measurement_.time);
   return run.sample_count >= jump_sample_count && duration >= (jump_sample_count - 1) * fix_interval_min &&

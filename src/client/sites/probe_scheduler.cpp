@@ -54,7 +54,7 @@ void ProbeScheduler::send_probes(TimePoint now, std::size_t site_count, const Se
       break;
     }
     const TimePoint start_time =
-        std::max(*entry->first_probe_time, is_limit_suspended ? reply_deadline_ : distant_past);
+        std::max(*entry->first_probe_time, is_limit_suspended ? reply_deadline_ : backoff_start_time_);
     entry->retransmission_time = now + get_retransmission_interval(now - start_time);
     entry->last_probe_time = now;
     send(entry->candidate);

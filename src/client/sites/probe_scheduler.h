@@ -74,6 +74,8 @@ class ProbeScheduler {
     is_rate_limited_ = true;
     reply_deadline_ = now + expected_round_trip_ + long_round_trip;
   }
+  /// Retransmissions take every token until start_time, for a link on which most probes may be lost.
+  void postpone_backoff(TimePoint start_time) { backoff_start_time_ = start_time; }
   /// site_id gets no retransmission before end_time.
   void defer_retransmissions(std::string site_id, TimePoint end_time) { deferral_ = {std::move(site_id), end_time}; }
   /// Makes every site's probe due.
@@ -119,6 +121,7 @@ class ProbeScheduler {
   Duration refresh_interval_;
   std::vector<Entry> entries_;
   std::pair<std::string, TimePoint> deferral_;
+  TimePoint backoff_start_time_ = distant_past;
   bool is_rate_limited_ = false;
   TimePoint reply_deadline_;  ///< By then, a slow link without loss delivers another reply.
   /// The bucket holds the tokens that it has gained since then.

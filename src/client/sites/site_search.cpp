@@ -14,11 +14,6 @@ namespace {
 
 /// A smaller difference in the wait for a renderer is not worth a more distant server or a second attach.
 constexpr Duration load_delay_tolerance = 250ms;
-/// The same for a server that would have to load too, or that has failed. It is half of a recovery's 2 s, since
-/// whatever delays one edge's load may delay the other's.
-constexpr Duration uncertain_load_delay_tolerance = 1s;
-/// A sweep of the widest scope leaves time for the recovery within 2 s.
-constexpr Duration sweep_interval = 10ms;
 /// Samples six sites in time for a recovery within 2 s.
 constexpr Duration remote_probe_interval = 200ms;
 
@@ -36,6 +31,15 @@ SiteSearch::SiteSearch(TimePoint now, SearchEnvironment environment, AttemptKind
       scope_size_(server_sample_size),
       expected_round_trip_(expected_round_trip),
       distant_probe_time_(kind == AttemptKind::recovery ? now : now + selection_interval) {}
+
+void SiteSearch::set_source(const std::string& source_id, bool is_link_lossy) {
+  scheduler_.defer_retransmissions(source_id, start_time_ + status_lifetime);
+  if (is_link_lossy) {
+    scheduler_.postpone_backoff(start_time_ + recovery_deadline - attempt_timeout);
+  } else {
+    scheduler_.limit_retransmission_rate(start_time_);
+  }
+}
 
 auto SiteSearch::get_scope() const {
   return std::views::iota(std::size_t{0},
@@ -127,7 +131,7 @@ std::size_t SiteSearch::get_first_remote_rank() const {
 void SiteSearch::sweep_distant_sites(TimePoint now) {
   sweep_rank_ = std::max(sweep_rank_, get_scope().size());
   sweep_time_ = std::max(sweep_time_, now - 2 * tick_period);
-  for (; sweep_time_ <= now && sweep_rank_ < get_first_remote_rank(); sweep_time_ += sweep_interval) {
+  for (; sweep_time_ <= now && sweep_rank_ < get_first_remote_rank(); sweep_time_ += retransmission_interval) {
     send_probe(now, scheduler_.get_candidate(sweep_rank_++));
   }
 }
@@ -338,9 +342,10 @@ const Candidate* SiteSearch::find_faster_server(TimePoint now, std::string_view 
       continue;
     }
     const Duration load_delay = get_load_delay(server);
+    // Whatever delays one edge's load may delay another's.
     const bool is_certain =
         load_delay == Duration{} && environment_.selector.get_penalty_end_time(server.site.id) <= now;
-    if (const Duration delay = load_delay + (is_certain ? load_delay_tolerance : uncertain_load_delay_tolerance);
+    if (const Duration delay = load_delay + (is_certain ? load_delay_tolerance : recovery_deadline / 2);
         delay < ready_delay) {
       fastest = &server;
       ready_delay = delay;

@@ -46,13 +46,10 @@ class SiteSearch {
   const Candidate* handle_reply(TimePoint now, const HandshakeReply& reply) {
     return scheduler_.handle_reply(now, reply);
   }
-  /// See ProbeScheduler.
-  void limit_retransmission_rate(TimePoint now) { scheduler_.limit_retransmission_rate(now); }
-  /// The source's server gets no retransmitted probes until the search is prolonged. A stalled one would answer them
-  /// all before it renders.
-  void set_source(const std::string& site_id) {
-    scheduler_.defer_retransmissions(site_id, start_time_ + status_lifetime);
-  }
+  /// Sets the rate of retransmissions for the replacement of source_id. On a lossy link, they do not back off while an
+  /// attempt could still meet recovery_deadline. The source's server gets none until the search is prolonged, since a
+  /// stalled one would answer them all before it renders.
+  void set_source(const std::string& source_id, bool is_link_lossy);
   /// Excludes the site until its refusal may have ceased to hold.
   void record_refusal(TimePoint now, const std::string& site_id, const Refusal& refusal);
 
