@@ -10,10 +10,10 @@ void print_timeline(const nlohmann::json& timeline) {
   std::vector<Row> rows{{"TIME (UTC)", "SESSION", "EVENT", "SERVERS", "FREEZE", "DETAILS"}};
   for (const nlohmann::json& event : timeline["events"]) {
     const auto get_text = [&](const char* key) { return event[key].get<std::string>(); };
+    const auto unix_time = std::chrono::round<Duration>(std::chrono::duration<double>(event["unix_s"].get<double>()));
     const double freeze_s = event.value("freeze", 0.0);
-    rows.push_back(make_row(format_event_time(from_seconds(event["unix_s"])), get_text("session_id"), get_text("kind"),
-                            get_text("servers"), freeze_s > 0 ? fmt::format("{:.0f} ms", 1000 * freeze_s) : "-",
-                            get_text("details")));
+    rows.push_back(make_row(format_event_time(unix_time), get_text("session_id"), get_text("kind"), get_text("servers"),
+                            freeze_s > 0 ? fmt::format("{:.0f} ms", 1000 * freeze_s) : "-", get_text("details")));
   }
   print_table(rows);
   // Scripts expect only the table on standard output.

@@ -52,10 +52,14 @@ bool FreezeClassifier::record_refresh(TimePoint display_time, const Stream* sour
       examine_source(*source, due_tick);
     }
   }
-  // A stalled edge reports its delay only with the frames that end the freeze. The delay of a failed edge's replacement
-  // has not caused it.
-  if (is_frozen_ && source != nullptr &&
-      (!evidence_.has_edge_failed || source->get_stream_epoch() == evidence_.first_epoch)) {
+  // A stalled edge reports its delay only with the frames that end the freeze.
+  if (is_frozen_ && source != nullptr) {
+    if (source->get_stream_epoch() != evidence_.first_epoch) {
+      evidence_.is_source_replaced = true;
+    } else {
+      evidence_.is_source_silent =
+          display_time - source->get_receive_time() >= evidence_.missed_count * tick_period / 2;
+    }
     evidence_.is_edge_late |= source->get_status().frame_rate_max < ticks_per_second;
     for (Tick tick = std::max(previous_tick, subtract_saturated(due_tick, prediction_tick_count_max));
          tick < due_tick;) {
@@ -81,6 +85,9 @@ Freeze FreezeClassifier::get_freeze() const {
   Freeze freeze{FreezeCause::network, evidence_.missed_count};
   if (evidence_.is_feed_late) {
     freeze.cause = FreezeCause::feed;
+  } else if (evidence_.has_edge_failed && evidence_.is_source_silent && evidence_.is_source_replaced) {
+    // Neither its earlier load nor the delay of its replacement has caused this.
+    freeze.cause = FreezeCause::edge_failed;
   } else if (2 * evidence_.undecoded_count > evidence_.missed_count) {
     freeze.cause = FreezeCause::client_late;
   } else if (evidence_.is_edge_late) {

@@ -31,7 +31,9 @@ class FreezeClassifier {
     bool is_edge_late = false;
     bool has_edge_failed = false;
     std::optional<TimePoint> first_reply_time;
-    StreamEpoch first_epoch = 0;  ///< Of the source at the first missed refresh.
+    StreamEpoch first_epoch = 0;    ///< Of the source at the first missed refresh.
+    bool is_source_silent = false;  ///< That source has sent nothing in the second half of the freeze.
+    bool is_source_replaced = false;
   };
 
   void examine_source(const Stream& source, Tick due_tick);

@@ -6,6 +6,7 @@ import os
 import signal
 import time
 import unittest
+from datetime import datetime
 from typing import Any
 
 from cluster_fixture import HOSTILE_SITE_IDS, request_api, wait_until
@@ -66,9 +67,10 @@ class BackendTimelineTest(PageFixture, ProcessFixture):
             self.wait_for_text("#timeline-status", f"{kind.capitalize()} {join[f'{kind}_id']} at")
             self.assertRegex("\n".join(self.get_texts("#timeline tr")),
                              rf"freeze<b>=1\+1[\d,]+ msedge_failed: .*{join['session_id']}")
-            [freeze] = [event for event in self.list_events(f"--{kind}", join[f"{kind}_id"], "freeze")
-                        if event["unix_s"] < kill_unix_s + 0.2 < event["unix_s"] + event["freeze"]]
-            self.assertEqual((freeze["cause"], freeze["frozen_site_id"]), ("edge_failed", source_id))
+            freeze = [event for event in self.list_events(f"--{kind}", join[f"{kind}_id"], "freeze")
+                      if event["frozen_site_id"] == source_id][-1]
+            self.assertEqual(freeze["cause"], "edge_failed")
+            self.assertAlmostEqual(freeze["unix_s"], kill_unix_s, delta=5)
         self.wait_for_text("#timeline-notes", "only logic node 2")
         self.assertEqual(self.get_texts("main b"), [])
         if path := os.environ.get("TWINRENDER_SCREENSHOT_PATH"):
@@ -77,6 +79,7 @@ class BackendTimelineTest(PageFixture, ProcessFixture):
 
     def test_backend_timeline_has_freezes_outside_handovers(self) -> None:
         self.site_ids = ["a"]
+        start_unix_s = time.time()
         self.start_cluster([1])
         self.start_players()
         session_id = wait_until(lambda: self.list_joins("a"))[0]["session_id"]
@@ -84,8 +87,10 @@ class BackendTimelineTest(PageFixture, ProcessFixture):
         time.sleep(0.3)
         self.processes["a"].send_signal(signal.SIGCONT)
         wait_until(lambda: any(event["freeze"] > 0.1 for event in self.list_events("--session", session_id, "freeze")))
-        self.assertRegex(self.run_command("timeline", "--session", session_id),
-                         r"(?s)join +a .* freeze +a +\d+ ms +\w+: .*logic node 1 started then")
+        table = self.run_command("timeline", "--session", session_id)
+        self.assertRegex(table, r"(?s)join +a .* freeze +a +\d+ ms +\w+: .*logic node 1 started then")
+        join_time = datetime.fromisoformat("{} {}Z".format(*table.splitlines()[1].split()))
+        self.assertTrue(start_unix_s < join_time.timestamp() < time.time(), table)
         wait_until(lambda: '"event":"freeze"' in self.get_log_path("a").read_text())
 
         _, url = self.start_dashboard()

@@ -60,7 +60,6 @@ TEST_F(TimelineStoreTest, finds_a_session_and_all_sessions_of_an_account) {
 
 TEST_F(TimelineStoreTest, keeps_an_event_for_the_retention_and_then_names_that_bound) {
   add_event(create_freeze(1, 1));
-  add_other_events(10'000);
   now += 1h;
   add_event(create_freeze(1, 2));
   EXPECT_EQ(look_up_session()["events"][0]["kind"], "freeze");

@@ -27,6 +27,11 @@ ByteView TimelineStore::Segment::get_record(std::size_t index) const {
 
 bool TimelineStore::add_events(Duration now, ByteView records) {
   const std::scoped_lock lock(mutex_);
+  // Only whole segments expire, so none spans more than a small part of the retention.
+  if (const Duration span = limits_.retention / 8;
+      !open_segment_.keys.empty() && now / span != open_segment_.end_time / span) {
+    seal_segment();
+  }
   const bool is_valid = visit_records<SessionEvent>(records, [&](const SessionEvent& event, ByteView record) {
     if (open_segment_.records.size() + record.size() > segment_size) {
       seal_segment();
