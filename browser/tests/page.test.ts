@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { writeFileSync } from "node:fs";
+import { cpSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
@@ -40,13 +40,12 @@ test("plays_the_page_at_the_size_of_a_phone", async (context) => {
   const browser = await launchBrowser(context);
   context.after(() => execFileSync(program, ["cluster", "down", directory]));
   const directory = createDirectory(context);
-  execFileSync(program, [
-    "cluster",
-    "up",
-    directory,
-    "--scenario",
-    join(packageDirectory, "demo/scenario/scenario.toml"),
-  ]);
+  // Without a GPU, drawing the demo's 640x360 frames takes several cores. The other tests cover that size.
+  const scenarioDirectory = createDirectory(context);
+  const scenarioPath = join(scenarioDirectory, "scenario.toml");
+  cpSync(join(packageDirectory, "demo/scenario"), scenarioDirectory, { recursive: true });
+  writeFileSync(scenarioPath, readFileSync(scenarioPath, "utf8").replace("frame_scale = 5", "frame_scale = 2"));
+  execFileSync(program, ["cluster", "up", directory, "--scenario", scenarioPath]);
   const { server, url } = await startServer(new Backend(program, join(directory, "cluster.toml")), 0);
   context.after(() => server.close());
   const page = await openPage(browser, url, { width: 390, height: 844, isMobile: true, hasTouch: true });

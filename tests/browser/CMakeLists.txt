@@ -19,5 +19,6 @@ foreach(path ${paths})
       TIMEOUT 900 PROCESSORS 2 SKIP_RETURN_CODE 77 FIXTURES_REQUIRED wasm)
   endforeach()
 endforeach()
-# The longest test starts first.
-set_tests_properties(browser.Browser.hands_over_200_times_with_loss PROPERTIES TIMEOUT 1800 PROCESSORS 12 COST 1000)
+# A browser that lacks CPU time decodes too late for the gate, so these two have the machine to themselves.
+set_tests_properties(browser.Browser.hands_over_200_times_with_loss browser.Browser.plays_the_page_at_the_size_of_a_phone
+  PROPERTIES TIMEOUT 1800 RUN_SERIAL TRUE)
