@@ -2,6 +2,7 @@
 #include "radios/radio_fixture.h"
 #include "simulator/forwarding_game.h"
 #include "support/cosmetic_particles.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -31,7 +32,13 @@ class ParticleGame final : public ForwardingGame {
     void advance(const Scene& scene) override { base->advance(scene); }
     void render(const Scene& scene, MutableByteView frame) override {
       base->render(scene, frame);
+      const MutableByteView chroma = frame.subspan(game.get_profile().frame_format.get_luma_size());
+      const Bytes base_chroma(chroma.begin(), chroma.end());
       particle_mask = particles.draw_particles(scene.tick, frame);
+      // Unmasked particles differ only in luma, so that one limit explains every cancellation.
+      if (game.masking_ == Masking::none) {
+        std::ranges::copy(base_chroma, chroma.begin());
+      }
       ++game.frame_count;
     }
     bool write_cosmetic_mask(MutableByteView mask) override {
@@ -103,6 +110,19 @@ TEST_P(ParticleHandoverTest, is_cancelled_by_a_defect_outside_the_mask) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Codecs, ParticleHandoverTest, testing::Values("inter", "h264"));
+
+TEST(ParticleHandoverKnownIssue, large_white_particles_cancel_no_handover_of_a_coarse_h264_stream) {
+  Scenario scenario = create_riders(6);
+  scenario.codec_name = "h264";
+  scenario.link.bandwidth_kbit_per_s = 1500;
+  const ParticleGame game(5, ParticleGame::Masking::particles);
+  bool has_flicker_failure = false;
+  for (scenario.seed = 1; scenario.seed <= 4 && !has_flicker_failure; ++scenario.seed) {
+    has_flicker_failure = std::ranges::count(run_scenario(scenario, game).gate_failure_counts, "flicker_max",
+                                             &GateFailureCount::limit) > 0;
+  }
+  EXPECT_KNOWN_FAILURE(EXPECT_FALSE(has_flicker_failure));
+}
 
 }  // namespace
 }  // namespace twinrender
