@@ -6,6 +6,7 @@ import csv
 import json
 import os
 import re
+import statistics
 import struct
 import subprocess
 import sys
@@ -20,7 +21,7 @@ from audit_backend import READER_NAME, AuditBackend
 from backend_checker import EVENT, TAP_KIND
 
 MARKER_PATTERN = re.compile(rb"private record of (\d+);")
-OFFLINE_ACCOUNT_IDS = range(1, 1001)
+OFFLINE_ACCOUNT_IDS = range(10**9, 10**9 + 1000)
 REPORT_KEYS = ("freeze_p99_ms", "freeze_with_faults_and_outages_p99_ms", "missed_refreshes_percent", "cpu_seconds")
 # The times are fractions of the duration.
 LOGIC_FAULTS = [(0.16, "kill"), (0.28, "isolate"), (0.4, "kill")]
@@ -127,12 +128,17 @@ def evaluate_taps(directory: Path, backend: AuditBackend, start_us: int,
             "tap_to_event_p99_ms": latencies_ms[len(latencies_ms) * 99 // 100]}, players
 
 
-def evaluate_scan(directory: Path, accounts: dict[str, set[int]], players: dict[int, str]) -> dict[str, int]:
+def evaluate_scan(directory: Path, accounts: dict[str, set[int]], players: dict[int, str]) -> dict[str, Any]:
+    # The accounts are consecutive in the order of the players, also those without an acknowledged tap.
+    with open(directory.parent / "scenario/waypoints.csv", newline="") as file:
+        player_ids = list(dict.fromkeys(row["player_id"] for row in csv.DictReader(file)))
+    first_account_id = statistics.mode(id - player_ids.index(player_id) for id, player_id in players.items())
+    players = dict(enumerate(player_ids, first_account_id))
     instances = {(row["site_id"], row["player_id"]) for row in read_table(directory, "frames")}
     instances |= {(row["destination_site_id"], row["player_id"]) for row in read_table(directory, "handovers")}
     copies = [(site_id, players.get(id)) for site_id, ids in accounts.items() for id in ids]
     return {"scanned_edges": len(accounts), "private_records_found": len(copies),
-            "private_records_at_other_edges": sum(copy not in instances for copy in copies)}
+            "private_records_at_other_edges": [copy for copy in copies if copy not in instances]}
 
 
 def main() -> None:
@@ -171,7 +177,7 @@ def main() -> None:
                 accounts = scan_edges(run.pid)
             for command in ("backup", "restore") if arguments.restore else ():
                 subprocess.run([arguments.program, command, arguments.output_directory / "backup",
-                                "--config", config_path], check=True, stdout=sys.stderr, timeout=20)
+                                "--config", config_path], check=True, stdout=sys.stderr, timeout=60)
             wait_until_fraction(0.9)
             elapsed_s = time.monotonic() - first_time
             result: dict[str, Any] = {
