@@ -61,3 +61,17 @@ the rate of one per tick until an attempt could no longer meet the deadline. Non
 
 The detectors for a lagging feed and for a source without frames keep their inference. Stating each edge's time since its last feed outage would replace the tolerance after
 a restart of the logic tier. It would not replace the one for the backlog that follows, which only a city of 40,000 players has shown.
+
+## Runs with 2,000 players
+
+`benchmarks/latency_targets.py`, one run each. The real ones lasted 30 s on a quiet machine of 32 cores, with seed 4211, and the simulated ones 25 s, with seed 21. Three seeds were planned.
+
+| Condition | Real processes | Simulated |
+| --- | --- | --- |
+| `edge-failures`: recovery p99, maximum, p99 in overlaps | 117, 133, **83** ms; 34.9% overdue | 117, 133, **83** ms |
+| `stalling-servers`: missed, from 3 s on, last departure | 0.055%, 0.002%, 3.9 s | 0.117%, 0.020%, 6.5 s; **under 99% of the handovers completed** |
+| `short-pauses`: ungated switches outside overlaps | Not run | **2**, beside 1,999 cancelled hedges |
+
+A first real run on eight shared cores, of which the host stole 43%, missed most refreshes before any fault, and shows nothing.
+
+A handover that started during a pause had the short timeout of an overlap, which is the likely cause of those two switches. It now has a hedge's. The runs above precede that change, and the real ones precede the one for 60% loss.

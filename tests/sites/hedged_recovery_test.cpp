@@ -54,6 +54,19 @@ TEST(HedgedRecovery, a_pause_of_up_to_100_ms_causes_no_switch_and_leaves_no_inst
   }
 }
 
+TEST(HedgedRecovery, a_handover_that_starts_during_a_pause_of_100_ms_passes_the_gate) {
+  SimulatedCluster reference = start_cluster(create_handover_scenario());
+  reference.run_to_end();
+  const Duration request_time = reference.get_attempts("p1").at(0).start_us * 1us;
+  for (const Duration lead : {8ms, 12ms, 16ms, 20ms}) {
+    SimulatedCluster cluster = start_cluster(create_handover_scenario());
+    cluster.advance_time(request_time - lead);
+    cluster.get_site("s1").stall(100ms);
+    cluster.run_to_end();
+    EXPECT_EQ(cluster.evaluate_run().get_figure("ungated_switch_count"), 0) << "lead_ms=" << lead / 1ms;
+  }
+}
+
 TEST(HedgedRecovery, a_pause_of_the_device_or_its_radio_starts_no_hedge) {
   SimulatedCluster cluster = start_cluster(create_residents(12));
   for (const Duration pause : {60ms, 100ms, 150ms, 200ms}) {

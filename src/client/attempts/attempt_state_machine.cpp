@@ -182,8 +182,10 @@ void AttemptStateMachine::assess_source(TimePoint now) {
     return;
   }
   source_->record_next_tick(now, context_.requested_tick + 1);
-  health_ = assess_source_health(now, detector_, context_, *source_, is_display_paused(now),
-                                 attempt_ && attempt_->summary.kind == AttemptKind::handover);
+  // A handover that starts during a pause has no head start on a hedge.
+  const bool has_overlap = attempt_ && attempt_->summary.kind == AttemptKind::handover &&
+                           attempt_->start_time <= source_->get_receive_time();
+  health_ = assess_source_health(now, detector_, context_, *source_, is_display_paused(now), has_overlap);
   replacement_backoff_.record_health(now, health_ == SourceHealth::healthy);
   if (health_ == SourceHealth::healthy && !source_->has_slow_feed()) {
     context_.timeline.record_required_delay(now,
