@@ -20,12 +20,16 @@ frames with their old pose, and the library left the correction to each applicat
 
 ## Results
 
-Simulated, with the recorded head, 40 ms blackouts, second renderings and 200 players for 60 s. No run on real processes was made.
+Simulated, with the recorded head, 40 ms blackouts, second renderings and 200 players for 60 s.
 
 | Projection | Displayed view error p99 | Uncovered frames |
 | --- | --- | --- |
 | Equirectangular | 0.12° | 0.16% |
 | Perspective, with roll | 0.12° | 0.07% |
+
+On real processes, 400 players ran for 25 s with seeds 4211 to 4213, on an overloaded host. The load generator lagged by 118 to 163 ms at
+p99, about 4% of the refreshes were missed, and under 1% of the frames had a second rendering, so the rendered view error was 13°. The
+displayed one was 0.12 to 0.13°, and 0.46 to 0.61% of the frames were uncovered. These runs show nothing about freezes.
 
 CPU time from `rendering_benchmark`, on a loaded host:
 
