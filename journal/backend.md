@@ -62,3 +62,16 @@ at most 111 ms. A restart of all 10 nodes then took 2.1 s. Single commands took 
 cpp-httplib's own TLS server gives each connection a thread and reads a header of any size, which the admin server already avoids. That server got TLS on
 memory buffers instead, so a handshake occupies no request thread. A refused body is read to its end, since closing a socket with unread bytes resets it and
 the client loses the reply.
+
+## Rush hours
+
+The [manual](../docs/backend.md#measurements) has the one run on idle cores (895e4b9), so the p99 from a tap to its event without faults is not measured. The other runs had
+eight cores with 26 to 42% stolen time, on which the load generator suspended about half of 2,000 players. They show nothing about freezes or latency:
+
+| Run | Result |
+| --- | --- |
+| 2,000 commands per second, faults and a restore | The backend reverted 31,784 events and resubmitted 12,724 commands. The checker found no violation in 505,969 events. |
+| The same run's scan of 15 edges | It flagged 2 of 967 records. The script then knew an account's player only from an acknowledged tap, and two accounts had none. |
+| The corrected scan | None of 996 records at another edge, and none of 1,000 offline accounts |
+| 20,000 commands per second, 2,000 players, three runs | No verdict: the writers or the restore had not finished when the run ended. |
+| The same with 300 players | The reader was seconds behind when the run ended, which the checker reported as a lost command. The script now gives no verdict then. |

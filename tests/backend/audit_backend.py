@@ -115,6 +115,8 @@ class AuditBackend:
         while self.get_last_event_tick() < last_tick and time.monotonic() < deadline:
             time.sleep(0.05)
         self.kill_processes()
+        if (tick := self.get_last_event_tick()) < last_tick:
+            raise TimeoutError(f"no verdict: the reader is at tick {tick} of {last_tick} after {timeout_s} s")
 
     def load_commands(self) -> dict[str, list[CommandRow]]:
         return {name: self.databases[name].execute("SELECT payload, tick FROM commands ORDER BY sequence").fetchall()
