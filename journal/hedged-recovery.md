@@ -74,4 +74,4 @@ a restart of the logic tier. It would not replace the one for the backlog that f
 
 A first real run on eight shared cores, of which the host stole 43%, missed most refreshes before any fault, and shows nothing.
 
-A handover that started during a pause had the short timeout of an overlap, which is the likely cause of those two switches. It now has a hedge's. The runs above precede that change, and the real ones precede the one for 60% loss.
+A handover that started during a pause had the short timeout of an overlap, which is the likely cause of those two switches. It now has a hedge's, and simulated seeds 21 to 23 then had none outside overlaps, and 8 to 12 within them. The runs above precede that change, and the real ones precede the one for 60% loss.
