@@ -83,17 +83,17 @@ void FreezeClassifier::examine_source(const Stream& source, Tick due_tick) {
 
 Freeze FreezeClassifier::get_freeze() const {
   Freeze freeze{FreezeCause::network, evidence_.missed_count};
+  const bool is_client_late = 2 * evidence_.undecoded_count > evidence_.missed_count;
+  // Neither its earlier load nor the delay of its replacement has then caused the freeze.
+  const bool is_source_lost = evidence_.is_source_silent && evidence_.is_source_replaced;
   if (evidence_.is_feed_late) {
     freeze.cause = FreezeCause::feed;
-  } else if (evidence_.has_edge_failed && evidence_.is_source_silent && evidence_.is_source_replaced) {
-    // Neither its earlier load nor the delay of its replacement has caused this.
+  } else if (evidence_.has_edge_failed && (is_source_lost || (!is_client_late && !evidence_.is_edge_late))) {
     freeze.cause = FreezeCause::edge_failed;
-  } else if (2 * evidence_.undecoded_count > evidence_.missed_count) {
+  } else if (is_client_late) {
     freeze.cause = FreezeCause::client_late;
   } else if (evidence_.is_edge_late) {
     freeze.cause = FreezeCause::edge_late;
-  } else if (evidence_.has_edge_failed) {
-    freeze.cause = FreezeCause::edge_failed;
   } else if (2 * evidence_.blocked_count > evidence_.missed_count) {
     freeze.cause = FreezeCause::reference_lost;
   }

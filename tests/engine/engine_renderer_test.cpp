@@ -156,6 +156,7 @@ TEST_F(EngineRendererTest, passes_the_most_records_of_the_largest_size) {
   start_engine("echo");
   std::vector<Bytes> buffers;
   std::vector<SceneRecord> records;
+  records.reserve(account_record_count_max);
   for (RecordKey key = 0; key < account_record_count_max; ++key) {
     records.push_back({key, buffers.emplace_back(record_size_max, key)});
   }

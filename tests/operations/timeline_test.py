@@ -102,8 +102,8 @@ class BackendTimelineTest(PageFixture, ProcessFixture):
         self.check_page()
         self.look_up("session", HOSTILE_SITE_IDS[0])
         self.wait_for_text("#timeline-status", "session_id must be")
-        for arguments in (["--session", "x"], ["--account", "0"], [], ["--session", "1", "--account", "1"]):
-            self.run_command("timeline", *arguments, expected_statuses=(2,))
+        for arguments in ("--session x", "--account 0", "", "--session 1 --account 1"):
+            self.run_command("timeline", *arguments.split(), expected_statuses=(2,))
         self.kill_processes(1)
         self.assertIn("no logic node", self.run_command("timeline", "--session", 1, expected_statuses=(1,)))
 
