@@ -44,3 +44,9 @@ Its players miss 0.94 to 1.09 refreshes each over ten seeds, against a goal of 1
 | --- | --- |
 | A backlog skips frames 2, 4 or 6 ms earlier | Up to 1.09, 1.38 and 1.52 |
 | Deferral of the newest sessions starts after 600 ms instead of 250 | Up to 1.05, and 1.04 without keepalives |
+
+## Stolen time
+
+A limit from saturated renderers first lowered frame rates too. On real processes, 5 or 6 engines of 4 ms per frame on two cores then missed 15.5, 19.5 and 27.2% of their
+refreshes at 48, 33 and 29% stolen time, against 14.5 and 8.7% without the controller at 27 and 26%. The likely cause is that the rates outlast each burst by seconds. That limit now only
+refuses and sheds sessions, which was not measured again on real processes. Without a neighbor, lasting stolen time thus still affects every session (`StolenTime.known_issue`).

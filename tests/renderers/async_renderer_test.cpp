@@ -1,5 +1,6 @@
 // Frames that complete after their tick, and the resources that their renderers report.
 #include "renderers/engine_fixture.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -78,6 +79,45 @@ TEST_F(AsyncFrames, a_sudden_overload_of_the_device_leaves_a_third_of_the_sessio
   EXPECT_GE(unaffected_count, 12 / 3);
   cluster->advance_time(3s);
   EXPECT_GE(count_unaffected_players(1s), 12 / 3);
+}
+
+class StolenTime : public AsyncFrames {
+ protected:
+  /// Six engines take 4 ms per frame on two stated cores.
+  void start_engines() {
+    frame_usage.cpu_time = 4ms;
+    frame_hook = [this, idle_time = Duration{}](auto&&...) mutable {
+      idle_time =
+          std::max(idle_time, cluster->get_time()) + from_seconds(to_seconds(frame_usage.cpu_time) / core_count);
+      frame_latency = idle_time - cluster->get_time();
+      return true;
+    };
+    start_with_players(1, 6);
+    cluster->get_site("s1").get_host().set_cpu_quota(2, true);
+    cluster->advance_time(1s);
+    ASSERT_EQ(get_statistics().capacity, 7U);
+  }
+
+  double core_count = 2;
+};
+
+TEST_F(StolenTime, lowers_the_capacity_of_pooled_renderers_while_it_lasts) {
+  start_engines();
+  core_count = 1.2;
+  cluster->advance_time(3s);
+  EXPECT_LE(get_statistics().capacity, 4U);
+  core_count = 2;
+  cluster->advance_time(1s);
+  EXPECT_EQ(get_statistics().capacity, 7U);
+  EXPECT_EQ(count_unaffected_players(1s), 6);
+}
+
+TEST_F(StolenTime, known_issue_leaves_a_third_of_the_sessions_unaffected_without_a_neighbor) {
+  start_engines();
+  core_count = 1.2;
+  cluster->advance_time(3s);
+  const std::int64_t unaffected_count = count_unaffected_players(1s);
+  EXPECT_KNOWN_FAILURE(EXPECT_GE(unaffected_count, 6 / 3));
 }
 
 TEST_F(AsyncFrames, a_burst_of_due_ticks_waits_for_the_renderer_while_it_has_slack) {

@@ -91,6 +91,12 @@ double CpuController::update_worker_capacities() {
 
 void CpuController::regulate_load(TimePoint now, const LoadSample& sample, Demand demand) {
   demand.are_renderers_behind = sample.renderer_work.missed_tick_count > 0;
+  // Stolen time comes in bursts, and frame rates that outlast one cost more refreshes than they save. So a limit
+  // without periodic stalls only refuses and sheds sessions.
+  if (supply_.has_limit() && std::isinf(supply_.get_paced_core_count(now)) && !supply_.are_stalls_persistent(now) &&
+      estimator_.get_estimate().limit_name == "cpu") {
+    demand.capacity *= stated_core_count_ / supply_.get_allowance();
+  }
   // A trial changes nothing for the other sessions.
   if (supply_.get_trial_state() != TrialState::running) {
     edge_.record_sample(now, sample, demand);
