@@ -79,3 +79,20 @@ Ed25519 key signs the P-256 certificate.
 The page holds the newest datagram until its channel opens. The client already measures a slow first reply again, as for a paused
 edge, so it needed no change. Chromium allows a page 500 peer connections, closed ones included until it collects them. In an outage
 of 80 s among 152 sites, the page opened 1,222 without a refusal, and frames resumed 328 ms after the link.
+
+## Runs in Chromium
+
+All ran beside compilers, at a load average of 60 to 100 on 24 cores, and before second renderings and hedged recoveries. The host stole
+27 and 53% of the time in the two samples that were taken. They show function, and nothing about freezes.
+
+| Run | Result |
+| --- | --- |
+| 200 handovers, 5 players | 353 s. 200 of 242 completed, 239 had a freeze, and its p99 was 700 ms. |
+| The same, 6 players on 8 cores, 53% stolen | Not finished within 200 s |
+| 2 players for 40 s | 22 of 22 completed, with 41 and 48 gaps per player |
+| Rotation of the token key, a drain to a new site, and the old key's deletion | One handover, and a longest freeze of 133 ms |
+| 2.5 Mbit/s | 1,468 kbit/s, below the benchmark's limit of 1,500, and a longest freeze of 50 ms |
+| The playable page with software WebGL | A handover had not completed 5 s after its start, and a tap took 380 ms. |
+
+Firefox 153 completed two handovers with `inter` at 1% loss, in a network namespace with an address other than loopback. It had no
+H.264 decoder there. Playwright keeps every page visible, so the tests use Puppeteer, under which a tab can be hidden.
