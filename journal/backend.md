@@ -75,3 +75,6 @@ eight cores with 26 to 42% stolen time, on which the load generator suspended ab
 | The corrected scan | None of 996 records at another edge, and none of 1,000 offline accounts |
 | 20,000 commands per second, 2,000 players, three runs | No verdict: the writers or the restore had not finished when the run ended. |
 | The same with 300 players | The reader was seconds behind when the run ended, which the checker reported as a lost command. The script now gives no verdict then. |
+
+At dc09db0, one run of `benchmarks/backend.sh DIR --duration 30` on 32 quiet cores, without faults, had 20,002 commands and 50,946 events per second. A tap's event took
+31 ms at the median and 45 ms at p99. The checker found no violation, and the p99 freeze was 0.

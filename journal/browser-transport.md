@@ -96,3 +96,6 @@ All ran beside compilers, at a load average of 60 to 100 on 24 cores, and before
 
 Firefox 153 completed two handovers with `inter` at 1% loss, in a network namespace with an address other than loopback. It had no
 H.264 decoder there. Playwright keeps every page visible, so the tests use Puppeteer, under which a tab can be hidden.
+
+At dc09db0, the test of 200 handovers had a 32-core machine to itself, with eight players and unrecorded stolen time. 200 of 202 completed, **138 froze, and the p99 was 200 ms.**
+Other load therefore does not explain the freezes. They are untraced.

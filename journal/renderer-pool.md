@@ -113,3 +113,5 @@ One later run on 3e50c87, beside three history checks and without a record of th
 
 Edge CPU time per frame of the stand-in game, with 150 players on one edge and 6.5% stolen: 37.1, 41.7 and 44.2 µs for 0.5.2, and in alternating runs 36.3, 43.0 and 43.2 µs for this build.
 On pooled threads it took 95 µs in one run, so `has_inline_renderers` saves about 50 µs per frame.
+
+At dc09db0, one run of `benchmarks/renderer_pool.py --experiments handovers` on 32 quiet cores completed all 240 handovers, and missed no refresh.

@@ -27,3 +27,16 @@ read the last three runs and agreed.
 - **Sessions per edge core** are about 3% lower, which is within the scatter of identical runs.
 - **All three failures had over 20% of stolen CPU time,** and all three were runs of the new code. No run of 25d9a97 met such a period, so these runs do not show
   that it would have failed too. An earlier guess was that the new code provokes the stolen time; its four later runs had at most 2.6%.
+
+## After hedged recoveries, second renderings and the CPU controller
+
+`rush-hour --players 2000 --duration 25` with the seeds 921 to 923, alternating with 25d9a97 on 32 cores that waited under 0.1% of the time for their host.
+All six runs kept every promise, and none of their handovers froze.
+
+| | 25d9a97 | dc09db0 |
+| --- | --- | --- |
+| Sessions per edge core | 470, 483, 440 | **456, 410, 434** |
+| Tap latency p99, ms | 94, 95, 95 | 94, 96, 96 |
+| Bytes per frame | 858, 865, 865 | 865, 874, 871 |
+
+The cost of about 8% is untraced.
