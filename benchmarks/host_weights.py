@@ -12,7 +12,7 @@ from pathlib import Path
 
 # Stolen time comes in stalls, which cost more than their share. This much halves a host's weight.
 HALVING_STOLEN_PERCENT = 25
-# Hosts that lost more are omitted, up to EMPTY_SHARE_MAX of the district hosts.
+# Hosts that lost more are omitted, up to EMPTY_SHARE_MAX of the hosts with players.
 STOLEN_PERCENT_MAX = 10
 EMPTY_SHARE_MAX = 0.1
 
@@ -51,9 +51,9 @@ def main() -> None:
     if missing_names := [host["name"] for host in hosts if host["name"] not in measurements]:
         sys.exit(f"error: no report has the usage of {', '.join(missing_names)}")
     # The logic nodes get the best hosts.
-    roles = sorted((host["role"] for host in hosts), key=["logic", "edge", "district"].index)
+    roles = sorted((host["role"] for host in hosts), key=["logic", "edge", "district", "player"].index)
     hosts.sort(key=lambda host: measurements[host["name"]].stolen_percent)
-    for _ in range(int(EMPTY_SHARE_MAX * roles.count("district"))):
+    for _ in range(int(EMPTY_SHARE_MAX * (roles.count("district") + roles.count("player")))):
         if measurements[hosts[-1]["name"]].stolen_percent > STOLEN_PERCENT_MAX:
             hosts.pop()
     hosts.sort(key=lambda host: -measurements[host["name"]].compute_weight())

@@ -81,8 +81,12 @@ std::uint64_t RelayClient::count_socket_drops() const {
   return counters.receive_drop_count + counters.send_drop_count;
 }
 
-DatagramRelay::DatagramRelay(const Address& address, std::vector<Address> edges)
-    : address_(address), edges_(std::move(edges)), socket_(address), epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)) {
+DatagramRelay::DatagramRelay(const Address& address, std::vector<Address> edges, std::vector<Address> peers)
+    : address_(address),
+      edges_(std::move(edges)),
+      peers_(std::move(peers)),
+      socket_(address),
+      epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)) {
   check_invariant(epoll_descriptor_ >= 0, "epoll_create1 failed with errno={}", errno);
   std::ranges::sort(edges_);
   thread_ = std::jthread([this](const std::stop_token& stop_token) {
@@ -116,7 +120,7 @@ void DatagramRelay::forward_datagrams() {
 void DatagramRelay::forward_bundle(const Address& peer, MutableByteView bundle) {
   auto entry = peer_sockets_.find(peer);
   if (entry == peer_sockets_.end()) {
-    if (peer_sockets_.size() == peer_count_max || !std::ranges::binary_search(edges_, peer.ip, {}, &Address::ip)) {
+    if (peer_sockets_.size() == peer_count_max || std::ranges::count(peers_, peer.ip, &Address::ip) == 0) {
       return;
     }
     entry =

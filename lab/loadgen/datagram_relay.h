@@ -56,8 +56,8 @@ class RelayClient {
 /// thread of its own. It forwards only between the addresses that it was given.
 class DatagramRelay {
  public:
-  /// edges are those of all hosts. Only a host with an edge can be a peer. Throws std::system_error.
-  DatagramRelay(const Address& address, std::vector<Address> edges);
+  /// edges are those of all hosts. Bundles may come from any port of peers. Throws std::system_error.
+  DatagramRelay(const Address& address, std::vector<Address> edges, std::vector<Address> peers);
   DatagramRelay(const DatagramRelay&) = delete;
   DatagramRelay& operator=(const DatagramRelay&) = delete;
   ~DatagramRelay();
@@ -68,6 +68,7 @@ class DatagramRelay {
 
   Address address_;
   std::vector<Address> edges_;  ///< Sorted.
+  std::vector<Address> peers_;
   UdpSocket socket_;
   BundleWriter writer_{socket_};
   /// Each peer has its own socket, so that the edges' replies find their way back.

@@ -11,7 +11,7 @@
 namespace twinrender {
 namespace {
 
-constexpr std::array<std::string_view, 3> host_role_names{"logic", "district", "edge"};
+constexpr std::array<std::string_view, 4> host_role_names{"logic", "district", "edge", "player"};
 constexpr std::uintmax_t hosts_file_size_max = 1U << 20U;
 constexpr std::size_t host_text_size_max = 100;
 
@@ -43,8 +43,11 @@ std::vector<Host> load_hosts(const std::filesystem::path& path) {
     }
     hosts.push_back(std::move(host));
   }
-  if (std::ranges::count(hosts, HostRole::district, &Host::role) == 0) {
-    reader.throw_error("no host has the role district");
+  if (select_player_hosts(hosts).empty()) {
+    reader.throw_error("no host has the role district or player");
+  }
+  if (select_server_hosts(hosts).empty()) {
+    reader.throw_error("no host has the role district or edge");
   }
   return hosts;
 }
@@ -62,6 +65,22 @@ std::vector<std::size_t> select_hosts(std::span<const Host> hosts, HostRole role
   std::iota(indexes.begin(), indexes.end(), 0);
   std::erase_if(indexes, [&](std::size_t index) { return hosts[index].role != role; });
   return indexes;
+}
+
+std::vector<std::size_t> select_server_hosts(std::span<const Host> hosts) {
+  const bool has_districts = std::ranges::count(hosts, HostRole::district, &Host::role) > 0;
+  return select_hosts(hosts, has_districts ? HostRole::district : HostRole::edge);
+}
+
+std::vector<std::size_t> select_player_hosts(std::span<const Host> hosts) {
+  std::vector<std::size_t> indexes = select_hosts(hosts, HostRole::district);
+  std::ranges::copy(select_hosts(hosts, HostRole::player), std::back_inserter(indexes));
+  return indexes;
+}
+
+std::string format_host_address(const Host& host, std::size_t port) {
+  return host.address.find(':') == std::string::npos ? fmt::format("{}:{}", host.address, port)
+                                                     : fmt::format("[{}]:{}", host.address, port);
 }
 
 Host create_loopback_host() {

@@ -10,7 +10,8 @@ namespace twinrender {
 enum class HostRole : std::uint8_t {
   logic,     ///< Logic nodes only.
   district,  ///< Neighboring sites and their players. Also logic nodes, if no host has the role logic.
-  edge,      ///< A few sites and no players, so that the host can fail without losing their history.
+  edge,      ///< Sites and no players, so that the host can fail without losing their history. Few beside districts.
+  player,    ///< Players only, so that all their frames cross the network.
 };
 
 struct Host {
@@ -26,6 +27,13 @@ struct Host {
 [[nodiscard]] std::size_t get_host_index(const std::vector<Host>& hosts, const std::string& name,
                                          const std::filesystem::path& path);
 [[nodiscard]] std::vector<std::size_t> select_hosts(std::span<const Host> hosts, HostRole role);
+/// Returns the hosts that share the servers by weight: the district hosts, or without any, the edge hosts.
+[[nodiscard]] std::vector<std::size_t> select_server_hosts(std::span<const Host> hosts);
+/// Returns the hosts of the roles district and player.
+[[nodiscard]] std::vector<std::size_t> select_player_hosts(std::span<const Host> hosts);
+
+/// Returns address:port, with brackets around an IPv6 address.
+[[nodiscard]] std::string format_host_address(const Host& host, std::size_t port);
 
 /// Returns a district host with a random 127.x.y.z address, so that runs on one machine can use the same ports.
 [[nodiscard]] Host create_loopback_host();

@@ -32,6 +32,10 @@ constexpr double load_generator_exit_timeout_s = 120;
 /// Below the ports of the nodes.
 constexpr std::uint16_t relay_port = 9000;
 
+Address resolve_relay_address(const Host& host) {
+  return resolve_address(format_host_address(host, relay_port));
+}
+
 /// Checkpoints follow the load generator's progress line of each second. The last is at the scenario's end, so that
 /// CPU time covers scenario time.
 double get_next_checkpoint_time_s(double time_s, double duration_s) {
@@ -108,14 +112,20 @@ class HostRun {
   }
 
   void start_relay() {
-    if (!settings_.distributed || !settings_.distributed->is_relay_enabled || cluster_.get_edges().empty()) {
+    if (!settings_.distributed || !settings_.distributed->is_relay_enabled) {
       return;
     }
     std::vector<Address> edges;
     std::ranges::transform(config_.edges, std::back_inserter(edges),
                            [](const EdgeConfig& edge) { return resolve_address(edge.address); });
-    relay_address_ = Address{edges[cluster_.get_edges().begin()->first].ip, relay_port};
-    relay_.emplace(*relay_address_, std::move(edges));
+    relay_address_ = resolve_relay_address(hosts_[host_index_]);
+    if (!cluster_.get_edges().empty()) {
+      std::vector<Address> peers;
+      for (const std::size_t host_index : select_player_hosts(hosts_)) {
+        peers.push_back(resolve_relay_address(hosts_[host_index]));
+      }
+      relay_.emplace(*relay_address_, std::move(edges), std::move(peers));
+    }
   }
 
   /// Throws if a process has exited: before scenario time there is nothing to report.

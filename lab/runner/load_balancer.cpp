@@ -1,7 +1,5 @@
 #include "runner/load_balancer.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <functional>
 #include <map>
 #include <numeric>
@@ -16,10 +14,11 @@ constexpr std::size_t sample_count = 16;
 constexpr std::size_t group_size_max = 2;
 /// About one tram.
 constexpr std::size_t cohort_size_max = 60;
-/// For a host of role edge and weight 1.
+/// For a host of role edge and weight 1, beside district hosts.
 constexpr double groups_per_edge_host = 4;
 constexpr int cohort_pass_count = 3;
-/// A cohort runs beside one of its servers, or on one of this many least loaded hosts.
+/// A cohort runs beside one of its servers, beside other players of their hosts, or on one of this many least loaded
+/// hosts.
 constexpr std::size_t spare_host_count = 8;
 
 // Loads are in sessions of an edge.
@@ -41,6 +40,7 @@ using Load = std::array<double, sample_count>;
 struct Cohort {
   std::vector<std::size_t> player_indexes;
   std::map<std::size_t, Load> stream_counts;  ///< By group index.
+  bool is_expected_local = false;             ///< It never leaves one group, and can run on that group's host.
   std::optional<std::size_t> host_index;
 };
 
@@ -100,10 +100,9 @@ std::vector<Cohort> create_cohorts(const Scenario& scenario, const ServerForecas
   return cohorts;
 }
 
-/// Returns what stream_count of the cohort's streams add to their group's host, beyond their sessions. A cohort that
-/// never leaves the group is taken to run there, and any other on a host of its own.
+/// Returns what stream_count of the cohort's streams add to their group's host, beyond their sessions.
 double estimate_cohort_load(const Cohort& cohort, double stream_count) {
-  return cohort.stream_counts.size() == 1 ? player_load * stream_count : compute_network_load(stream_count);
+  return cohort.is_expected_local ? player_load * stream_count : compute_network_load(stream_count);
 }
 
 std::vector<Load> estimate_group_loads(std::span<const std::size_t> group_indexes, std::span<const Cohort> cohorts) {
@@ -125,7 +124,11 @@ std::vector<Load> estimate_group_loads(std::span<const std::size_t> group_indexe
 class LoadBalancer {
  public:
   explicit LoadBalancer(std::span<const Host> hosts)
-      : hosts_(hosts), district_hosts_(select_hosts(hosts, HostRole::district)), host_loads_(hosts.size()) {}
+      : hosts_(hosts),
+        server_hosts_(select_server_hosts(hosts)),
+        player_hosts_(select_player_hosts(hosts)),
+        host_loads_(hosts.size()),
+        pair_stream_counts_(hosts.size()) {}
 
   /// Returns each group's host. It assigns the largest group first.
   const std::vector<std::size_t>& assign_groups(std::span<const Load> loads) {
@@ -137,7 +140,7 @@ class LoadBalancer {
     for (const std::size_t index : order) {
       group_hosts_[index] = edge_hosts.contains(index)
                                 ? edge_hosts.at(index)
-                                : add_to_best_host(district_hosts_, [&](std::size_t host_index, double sign) {
+                                : add_to_best_host(server_hosts_, [&](std::size_t host_index, double sign) {
                                     return add_load(host_index, loads[index], sign);
                                   });
     }
@@ -165,12 +168,15 @@ class LoadBalancer {
   }
 
  private:
-  /// Returns the hosts of role edge by group index. Their groups have evenly spaced positions in order.
+  /// Returns the hosts of role edge that only supplement server_hosts_, by group index. Their groups have evenly spaced
+  /// positions in order.
   [[nodiscard]] std::map<std::size_t, std::size_t> choose_edge_hosts(std::span<const std::size_t> order) const {
     std::vector<std::size_t> slots;
     for (const std::size_t host_index : select_hosts(hosts_, HostRole::edge)) {
-      slots.insert(slots.end(), static_cast<std::size_t>(std::ceil(groups_per_edge_host * hosts_[host_index].weight)),
-                   host_index);
+      if (!std::ranges::binary_search(server_hosts_, host_index)) {
+        slots.insert(slots.end(), static_cast<std::size_t>(std::ceil(groups_per_edge_host * hosts_[host_index].weight)),
+                     host_index);
+      }
     }
     std::map<std::size_t, std::size_t> edge_hosts;
     for (std::size_t slot = 0; slot < slots.size(); ++slot) {
@@ -180,15 +186,18 @@ class LoadBalancer {
   }
 
   [[nodiscard]] std::vector<std::size_t> list_candidate_hosts(const Cohort& cohort) const {
-    std::vector<std::size_t> host_indexes(std::min(spare_host_count, district_hosts_.size()));
+    std::vector<std::size_t> host_indexes(std::min(spare_host_count, player_hosts_.size()));
     const auto get_load = [&](std::size_t host_index) {
       return std::accumulate(host_loads_[host_index].begin(), host_loads_[host_index].end(), 0.0) /
              hosts_[host_index].weight;
     };
-    std::ranges::partial_sort_copy(district_hosts_, host_indexes, {}, get_load, get_load);
+    std::ranges::partial_sort_copy(player_hosts_, host_indexes, {}, get_load, get_load);
     for (const auto& [group_index, counts] : cohort.stream_counts) {
       if (hosts_[group_hosts_[group_index]].role == HostRole::district) {
         host_indexes.push_back(group_hosts_[group_index]);
+      }
+      for (const auto& [player_host, stream_counts] : pair_stream_counts_[group_hosts_[group_index]]) {
+        host_indexes.push_back(player_host);
       }
     }
     return host_indexes;
@@ -223,7 +232,7 @@ class LoadBalancer {
     for (const auto& [group_index, counts] : cohort.stream_counts) {
       cost += add_load(host_index, counts, sign * player_load);
       if (const std::size_t server_host = group_hosts_[group_index]; server_host != host_index) {
-        Load& totals = pair_stream_counts_[{host_index, server_host}];
+        Load& totals = pair_stream_counts_[server_host][host_index];
         Load change;
         for (std::size_t sample = 0; sample < sample_count; ++sample) {
           const double previous_load = compute_network_load(totals[sample]);
@@ -237,11 +246,11 @@ class LoadBalancer {
   }
 
   std::span<const Host> hosts_;
-  std::vector<std::size_t> district_hosts_;
+  std::vector<std::size_t> server_hosts_;
+  std::vector<std::size_t> player_hosts_;
   std::vector<std::size_t> group_hosts_;
   std::vector<Load> host_loads_;
-  /// By the players' host and the servers' host.
-  absl::flat_hash_map<std::pair<std::size_t, std::size_t>, Load> pair_stream_counts_;
+  std::vector<std::map<std::size_t, Load>> pair_stream_counts_;  ///< By the servers' host, then the players' host.
 };
 
 }  // namespace
@@ -249,6 +258,10 @@ class LoadBalancer {
 HostAssignment balance_load(const Scenario& scenario, const ServerForecast& forecast, std::span<const Host> hosts) {
   const std::vector<std::size_t> group_indexes = create_server_groups(scenario);
   std::vector<Cohort> cohorts = create_cohorts(scenario, forecast, group_indexes);
+  const bool has_districts = !select_hosts(hosts, HostRole::district).empty();
+  for (Cohort& cohort : cohorts) {
+    cohort.is_expected_local = has_districts && cohort.stream_counts.size() == 1;
+  }
   LoadBalancer balancer(hosts);
   const std::vector<std::size_t>& group_hosts = balancer.assign_groups(estimate_group_loads(group_indexes, cohorts));
   balancer.assign_cohorts(cohorts);

@@ -42,9 +42,8 @@ std::vector<std::size_t> select_share(std::span<const std::size_t> assigned_host
 }
 
 Placement compute_placement(const Scenario& scenario, std::span<const Host> hosts) {
-  const std::vector<std::size_t> district_hosts = select_hosts(hosts, HostRole::district);
   const std::vector<std::size_t> dedicated_hosts = select_hosts(hosts, HostRole::logic);
-  const std::vector<std::size_t>& logic_hosts = dedicated_hosts.empty() ? district_hosts : dedicated_hosts;
+  const std::vector<std::size_t> logic_hosts = dedicated_hosts.empty() ? select_server_hosts(hosts) : dedicated_hosts;
   Placement placement;
   for (std::size_t logic_index = 0; logic_index < scenario.logic_voters + scenario.logic_learners; ++logic_index) {
     placement.logic_hosts.push_back(logic_hosts[logic_index % logic_hosts.size()]);

@@ -16,7 +16,8 @@ struct Placement {
   std::map<std::size_t, std::size_t> overlap_fault_hosts;
 };
 
-/// The result depends on the arguments only, so that every host computes the same. hosts includes a district host.
+/// The result depends on the arguments only, so that every host computes the same. hosts must be able to run
+/// servers and players, as load_hosts() ensures.
 [[nodiscard]] Placement compute_placement(const Scenario& scenario, std::span<const Host> hosts);
 
 /// Returns the indexes of the elements of assigned_hosts that equal host_index.

@@ -19,13 +19,13 @@ constexpr std::size_t feed_node_count_max = 3;
 
 /// Ports are unique in the whole cluster, so that several hosts may be one machine.
 NodeConfig create_node_config(const Host& host, std::size_t port, std::size_t admin_port) {
-  const bool is_ipv6 = host.address.find(':') != std::string::npos;
-  const std::string address = is_ipv6 ? "[" + host.address + "]" : host.address;
-  const bool is_loopback = address.starts_with("127.") || address == "[::1]" || address == "localhost";
-  const std::string wildcard_address = is_ipv6 ? "[::]" : "0.0.0.0";
-  return {.address = fmt::format("{}:{}", address, port),
-          .bind_address = is_loopback ? "" : fmt::format("{}:{}", wildcard_address, port),
-          .admin_address = fmt::format("{}:{}", is_loopback ? address : "127.0.0.1", admin_port)};
+  const std::string address = format_host_address(host, port);
+  const bool is_loopback = host.address.starts_with("127.") || host.address == "::1" || host.address == "localhost";
+  const std::string wildcard_address = address.starts_with('[') ? "[::]" : "0.0.0.0";
+  return {
+      .address = address,
+      .bind_address = is_loopback ? "" : fmt::format("{}:{}", wildcard_address, port),
+      .admin_address = is_loopback ? format_host_address(host, admin_port) : fmt::format("127.0.0.1:{}", admin_port)};
 }
 
 /// Learners come before voters, to keep the fan-out away from the quorum. The standbys vary among a node's

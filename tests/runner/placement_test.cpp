@@ -119,6 +119,30 @@ TEST(Placement, gives_logic_and_edge_hosts_no_players) {
   EXPECT_THAT(placement.player_hosts, testing::Each(2));
 }
 
+TEST(Placement, shares_servers_among_edge_hosts_and_players_among_player_hosts) {
+  const Scenario scenario = generate_scenario({.player_count = 3000, .players_per_server = 30});
+  std::vector<Host> hosts(10, {"edge", "edge", HostRole::edge});
+  hosts.insert(hosts.end(), 10, {"player", "player", HostRole::player});
+  const Placement placement = compute_placement(scenario, hosts);
+  EXPECT_THAT(placement.logic_hosts, testing::Each(testing::Lt(10)));
+  const ServerForecast forecast(scenario);
+  std::vector<int> session_counts(hosts.size());
+  std::set<std::pair<std::size_t, std::size_t>> host_pairs;
+  for (std::size_t player_index = 0; player_index < scenario.players.size(); ++player_index) {
+    if (const std::optional<std::size_t> server_index = forecast.find_server_index(player_index, 30)) {
+      const std::pair pair{placement.site_hosts[*server_index], placement.player_hosts[player_index]};
+      ASSERT_EQ(hosts[pair.first].role, HostRole::edge);
+      ASSERT_EQ(hosts[pair.second].role, HostRole::player);
+      ++session_counts[pair.first];
+      ++session_counts[pair.second];
+      host_pairs.insert(pair);
+    }
+  }
+  // The mean is 300. A random placement uses all 100 pairs, each of which costs bundles.
+  EXPECT_THAT(session_counts, testing::Each(testing::AllOf(testing::Ge(200), testing::Le(400))));
+  EXPECT_LE(host_pairs.size(), 60);
+}
+
 TEST(ScenarioCluster, spreads_feeds_over_learners_first_and_gives_every_node_its_own_port) {
   Scenario scenario = create_row_of_sites({});
   scenario.logic_learners = 2;
@@ -155,7 +179,8 @@ TEST(HostList, names_the_line_and_cause_of_an_error) {
                                             {"../b,h,district,", "letters"},
                                             {"b,h,gateway,", "gateway"},
                                             {"b,h,edge,0", "weight"},
-                                            {"b,h,edge,", "no host has the role district"}}) {
+                                            {"b,h,edge,", "no host has the role district or player"},
+                                            {"b,h,player,", "no host has the role district or edge"}}) {
     write_text_file(path, fmt::format("name,address,role,weight\na,h,logic,\n{}\n", row));
     EXPECT_THAT([&] { return load_hosts(path); },
                 testing::ThrowsMessage<InputError>(AllOf(HasSubstr("hosts.csv:3"), HasSubstr(expected_cause))));
