@@ -1,6 +1,7 @@
 #include "logic/feed/site_neighborhood.h"
 
 #include "protocol/nearest_sites.h"
+#include "world/site_table.h"
 
 namespace twinrender {
 namespace {
@@ -18,14 +19,24 @@ bool SiteNeighborhood::has_server(const std::string& id) const {
   return std::ranges::binary_search(servers_, id, {}, &SiteDescriptor::id);
 }
 
-bool SiteNeighborhood::is_affected(std::span<const SiteChange> changes) const {
-  return std::ranges::any_of(changes, [this](const SiteChange& change) {
+std::vector<SiteChange> SiteNeighborhood::apply_changes(std::span<const SiteChange> changes,
+                                                        const SiteList& directory) {
+  if (changes.empty()) {
+    return {};
+  }
+  const Projection projection(center_.value_or(GeoPosition{}));
+  // Additions cannot raise the radius, so the new part is among the present servers and the added ones.
+  std::optional<SiteList> candidates;
+  for (const SiteChange& change : changes) {
     const auto* registration = std::get_if<RegisterSiteCommand>(&change);
-    return registration == nullptr
-               ? has_server(std::get<RemoveSiteCommand>(change).site_id)
-               : has_server(registration->site.id) ||
-                     is_within(Projection(center_.value_or(GeoPosition{})), radius_m_, registration->site);
-  });
+    if (has_server(registration != nullptr ? registration->site.id : std::get<RemoveSiteCommand>(change).site_id)) {
+      return update_servers(directory);
+    }
+    if (candidates || (registration != nullptr && is_within(projection, radius_m_, registration->site))) {
+      apply_site_change(candidates ? *candidates : candidates.emplace(servers_), change);
+    }
+  }
+  return candidates ? update_servers(*candidates) : std::vector<SiteChange>{};
 }
 
 std::vector<SiteChange> SiteNeighborhood::update_servers(const SiteList& directory) {

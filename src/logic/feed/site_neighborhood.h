@@ -13,8 +13,9 @@ class SiteNeighborhood {
   /// Without center, it is the whole directory.
   explicit SiteNeighborhood(std::optional<GeoPosition> center = {}) : center_(center) {}
 
-  /// Returns false if changes of the directory cannot have changed this part.
-  [[nodiscard]] bool is_affected(std::span<const SiteChange> changes) const;
+  /// As update_servers(), for a directory that has had changes since the last call. It reads directory only if this
+  /// part has lost a server.
+  [[nodiscard]] std::vector<SiteChange> apply_changes(std::span<const SiteChange> changes, const SiteList& directory);
   /// Returns the changes since the last call. directory is in ascending id order.
   [[nodiscard]] std::vector<SiteChange> update_servers(const SiteList& directory);
 
