@@ -2,6 +2,7 @@
 # Runs `benchmark logic` with expensive rules, and prints one line of figures with a verdict.
 #
 # Usage: benchmarks/logic_scale.sh PROGRAM CASE [OPTIONS OF benchmark logic...]
+#        benchmarks/logic_scale.sh PROGRAM CASE --on-host INDEX HOST,HOST,... KEYS START_UNIX_S [OPTIONS...] >RESULT
 #        benchmarks/logic_scale.sh PROGRAM CASE --merge RESULT...
 #
 # CASE      Players  Rules                     Passes if
@@ -10,7 +11,9 @@
 # city      100,000  10 us and a query, among  every input is applied, and 99% of the updates arrive within 50 ms
 # festival  250,000  10 million entities       the same
 #
-# Options replace those of the case. With --host, it prints that machine's result, and --merge judges all of them.
+# Options, written as --name=value, replace those of the case. On several machines, each runs --on-host with its index
+# in the list, and --merge judges all results. Each voter and then each learner takes one host, and the remaining hosts
+# run the edges. KEYS is a copy of one `keys generate --output KEYS`, and all nodes must be ready by START_UNIX_S.
 
 set -euo pipefail
 
@@ -19,7 +22,8 @@ shift 2
 
 declare -A options=([--duration]=30)
 keeps_up='.has_driver_kept_up and .elections == 0 and .applied_inputs_per_s >= 0.995 * .offered_inputs_per_s'
-keeps_up+=' and .updates_per_edge_per_s >= 59'
+keeps_up+=' and .updates_per_edge_per_s >= 59 and .entities >= .added_entities + .players'
+keeps_up+=' and .sessions >= .players + 0.9 * .offered_joins_per_s'
 case $case_name in
   rules)
     options+=([--voters]=3 [--rule-cost-us]=10)
@@ -31,10 +35,11 @@ case $case_name in
     ;;
   city | festival)
     options+=([--voters]=6 [--rule-cost-us]=10 [--find-nearest]=tick-start [--entities]=10000000)
+    options+=([--players-per-server]=50)
     if [[ $case_name == city ]]; then
       options+=([--load]=2.5 [--crowd]=15000)
     else
-      options+=([--load]=6.25 [--crowd]=25000)
+      options+=([--load]=6.25 [--crowd]=25000 [--sites]=2000 [--joins-per-s]=5000)
     fi
     verdict="$keeps_up and .seal_to_arrival_ms.p99 <= 50"
     ;;
@@ -44,20 +49,44 @@ case $case_name in
     ;;
 esac
 
-arguments=("$@")
-for name in "${!options[@]}"; do
-  [[ " $* " == *" $name"[\ =]* ]] || arguments+=("$name=${options[$name]}")
-done
-
 if [[ ${1:-} == --merge ]]; then
   report=$("$program" benchmark merge "${@:2}")
-elif [[ " $* " == *" --host"[\ =]* ]]; then
-  exec "$program" benchmark logic "${arguments[@]}"
 else
+  hosts=()
+  if [[ ${1:-} == --on-host ]]; then
+    IFS=, read -r -a hosts <<<"${3:?--on-host needs INDEX, HOSTS, KEYS and START_UNIX_S}"
+    options+=([--host]=${hosts[$2]:?INDEX=$2 is not in the list} [--keys]=${4:?KEYS is missing})
+    options+=([--start-unix-s]=${5:?START_UNIX_S is missing})
+    shift 5
+  fi
+  for option in "$@"; do
+    if [[ $option != --*=* ]]; then
+      echo "error: the option $option must be written as --name=value" >&2
+      exit 2
+    fi
+    options[${option%%=*}]=${option#*=}
+  done
+  # The two exclude each other.
+  [[ -z ${options[--edges]:-} ]] || unset 'options[--players-per-server]'
+  arguments=()
+  for name in "${!options[@]}"; do
+    arguments+=("$name=${options[$name]}")
+  done
+  if ((${#hosts[@]} > 0)); then
+    node_count=$((options[--voters] + ${options[--learners]:-0}))
+    if ((${#hosts[@]} <= node_count)); then
+      echo "error: $node_count logic nodes need more than ${#hosts[@]} hosts" >&2
+      exit 2
+    fi
+    logic_hosts=("${hosts[@]:0:node_count}") edge_hosts=("${hosts[@]:node_count}")
+    IFS=,
+    exec "$program" benchmark logic "${arguments[@]}" "--logic-hosts=${logic_hosts[*]}" "--edge-hosts=${edge_hosts[*]}"
+  fi
   report=$("$program" benchmark logic "${arguments[@]}")
 fi
 
-jq --compact-output "{sessions, entities, rule_cost_us, find_nearest, offered_inputs_per_s, applied_inputs_per_s,
+jq --compact-output "{sessions, entities, edges, rule_cost_us, find_nearest, offered_handovers_per_s,
+  offered_joins_per_s, offered_inputs_per_s, applied_inputs_per_s,
   deferred_share, updates_per_edge_per_s, elections, seal_to_arrival_ms, commit_latency_ms, has_driver_kept_up,
   nodes: [.nodes[] | [.role, .cpu_cores, .input_apply_ms_per_tick]], stolen_percent_by_host, has_passed: ($verdict)}" \
   <<<"$report"

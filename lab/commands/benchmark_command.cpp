@@ -127,6 +127,10 @@ void add_benchmark_command(CLI::App& app, CommandContext& context) {
   command->add_option("--load", settings->load, "Multiple of 40,000 sessions at 300 sites, with a crowd of 5,000")
       ->check(CLI::Range(0.001, 50.0));
   command->add_option("--crowd", settings->crowd_player_count, "Number of sessions in the crowd; 0 to follow the load");
+  command->add_option("--sites", settings->site_count, "Number of sites; 0 to follow the load")
+      ->check(CLI::Range(0, 10'000));
+  command->add_option("--joins-per-s", settings->joins_per_second, "Rate of further sessions, which close after 1 s")
+      ->check(CLI::Range(0, 100'000));
   command->add_option("--duration", settings->duration_s, "Measured seconds")->check(CLI::Range(1.0, 3600.0));
   command->add_option("--voters", settings->voter_count, "Number of voters")->check(CLI::IsMember({1, 3, 4, 5, 6, 7}));
   command->add_option("--learners", settings->learner_count, "Number of learners, which then feed all edges")

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "daemon/edge_start_check.h"
+#include "logic/apply/task_pool.h"
 #include "runtime/system_random.h"
 #include "world/state_hash.h"
 
@@ -103,6 +104,11 @@ ClusterConfig create_scenario_cluster(const Scenario& scenario, std::span<const 
     node.id = logic_index + 1;
     if (hosts.size() == 1) {
       node.backend_address = create_node_config(hosts.front(), port, first_port + node.id).admin_address;
+    }
+    if (const auto node_count = std::ranges::count(placement.logic_hosts, placement.logic_hosts[logic_index]);
+        node_count > 1) {
+      node.apply_thread_count =
+          choose_apply_thread_count(static_cast<double>(core_count) / static_cast<double>(node_count));
     }
     node.is_voter = logic_index < scenario.logic_voters;
     node.data_directory = directories.data_directory / fmt::format("logic-{}", node.id);

@@ -85,6 +85,7 @@ ReportJson format_node_result(const LogicStatus& before, const LogicStatus& afte
 ReportJson format_driver_result(const DriverStatistics& statistics, double duration_s) {
   return {{"inputs_per_s", statistics.commands.input_count / duration_s},
           {"handovers_per_s", statistics.commands.handover_count / duration_s},
+          {"joins_per_s", statistics.commands.join_count / duration_s},
           {"updates_per_s", statistics.update_count / duration_s},
           {"deferred_share_per_s", statistics.deferred_share_sum / duration_s},
           {"feed_bytes_per_s", statistics.feed_byte_count / duration_s},
@@ -121,8 +122,9 @@ ReportJson create_benchmark_report(std::span<const ReportJson> host_results) {
   const double offered_rate = std::round(sums["inputs_per_s"]);
   const double update_rate = sums["updates_per_s"];
   ReportJson report = host_results.front().at("run");
-  report.update(
-      {{"offered_handovers_per_s", std::round(sums["handovers_per_s"])}, {"offered_inputs_per_s", offered_rate}});
+  report.update({{"offered_handovers_per_s", std::round(sums["handovers_per_s"])},
+                 {"offered_joins_per_s", std::round(sums["joins_per_s"])},
+                 {"offered_inputs_per_s", offered_rate}});
   for (const char* key :
        {"sessions", "entities", "applied_inputs_per_s", "entry_size_limit", "commit_latency_ms", "elections"}) {
     report[key] = leader.at(key);

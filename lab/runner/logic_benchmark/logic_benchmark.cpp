@@ -8,7 +8,6 @@
 #include "daemon/keys.h"
 #include "daemon/process_resources.h"
 #include "history/definitions.h"
-#include "logic/apply/task_pool.h"
 #include "protocol/errors.h"
 #include "protocol/time.h"
 #include "runner/host_meter.h"
@@ -33,6 +32,7 @@ constexpr Duration status_timeout = 10s;
 constexpr double warmup_s = 3;
 /// Separate hosts follow the wall clock: they allow this long for the joins, and for the others to end.
 constexpr double join_s = 7;
+constexpr double join_s_per_player = 5e-5;
 constexpr double linger_s = 2;
 
 CitySize scale_city(const LogicBenchmarkSettings& settings) {
@@ -46,6 +46,8 @@ CitySize scale_city(const LogicBenchmarkSettings& settings) {
                                  size.player_count));
   }
   size.crowd_player_count = settings.crowd_player_count != 0 ? settings.crowd_player_count : size.crowd_player_count;
+  size.site_count = settings.site_count != 0 ? settings.site_count : size.site_count;
+  size.joins_per_second = settings.joins_per_second;
   if (settings.edge_count > size.site_count) {
     throw InputError(fmt::format("--edges={} exceeds the {} sites of this load", settings.edge_count, size.site_count));
   }
@@ -82,11 +84,10 @@ ClusterConfig create_cluster_files(const LogicBenchmarkSettings& settings, const
   const bool is_local = settings.hosts.empty();
   ClusterConfig config = create_scenario_cluster(
       scenario, is_local ? std::vector{create_loopback_host()} : settings.hosts, placement,
-      {is_local ? directory / "keys" : fs::absolute(settings.keys_directory), directory / "data"}, 1);
-  const auto node_count = static_cast<double>(std::ranges::count(placement.logic_hosts, settings.host_index));
-  const std::size_t shared_thread_count = choose_apply_thread_count(measure_core_count() / std::max(node_count, 1.0));
+      {is_local ? directory / "keys" : fs::absolute(settings.keys_directory), directory / "data"},
+      static_cast<std::size_t>(measure_core_count()));
   for (LogicConfig& node : config.logic_nodes) {
-    node.apply_thread_count = settings.apply_thread_count != 0 ? settings.apply_thread_count : shared_thread_count;
+    node.apply_thread_count = settings.apply_thread_count != 0 ? settings.apply_thread_count : node.apply_thread_count;
   }
   if (is_local) {
     generate_keys(config.keys_directory);
@@ -176,7 +177,7 @@ class LogicBenchmark {
     }
     run_phase(BenchmarkPhase::subscribe, delay_s);
     run_phase(BenchmarkPhase::populate, get_populate_s(settings_.rules_load));
-    run_phase(BenchmarkPhase::join, join_s);
+    run_phase(BenchmarkPhase::join, join_s + join_s_per_player * static_cast<double>(size_.player_count));
   }
 
   /// An overloaded node may miss a request, so each is repeated for up to status_timeout.
@@ -284,6 +285,8 @@ class LogicBenchmark {
               {"duration_s", settings_.duration_s},
               {"hosts", std::max<std::size_t>(settings_.hosts.size(), 1)},
               {"cluster_name", config_.name},
+              {"players", size_.player_count},
+              {"added_entities", settings_.rules_load.entity_count},
               {"crowd_sessions", size_.crowd_player_count},
               {"rule_cost_us", settings_.rules_load.cost_us},
               {"find_nearest", nearest_query_names.at(static_cast<std::size_t>(settings_.rules_load.query_kind))},

@@ -13,6 +13,10 @@ struct LogicBenchmarkSettings {
   double load = 1;
   /// 0 for the multiple of 5,000.
   std::size_t crowd_player_count = 0;
+  /// 0 for the multiple of 300.
+  std::size_t site_count = 0;
+  /// See CitySize.
+  std::size_t joins_per_second = 0;
   double duration_s = 30;
   std::size_t voter_count = 6;
   std::size_t learner_count = 0;

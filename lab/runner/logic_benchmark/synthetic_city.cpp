@@ -1,5 +1,7 @@
 #include "runner/logic_benchmark/synthetic_city.h"
 
+#include <fmt/core.h>
+
 #include <utility>
 
 #include "protocol/stream_messages.h"
@@ -22,12 +24,15 @@ constexpr double position_noise_cm = 500;
 /// As in an edge's InputForwarder.
 constexpr TickCount retry_tick_count = 5;
 constexpr int retry_count_max = 3;
+/// As in an edge's SiteRegistrar.
+constexpr TickCount lease_renewal_tick_count = ticks_per_second / 2;
 
 }  // namespace
 
 SyntheticCity::SyntheticCity(const Game& game, const CitySize& size, bool is_lossless)
     : game_(game),
       is_lossless_(is_lossless),
+      joins_per_second_(size.joins_per_second),
       sites_per_row_(static_cast<std::int32_t>(std::ceil(std::sqrt(size.site_count)))),
       extent_cm_(sites_per_row_ * site_spacing_cm / 2) {
   SeededRandom random(1);
@@ -81,6 +86,43 @@ BootId SyntheticCity::get_edge(const Player& player) const {
                            std::max<std::size_t>(1, first_edge_indexes_[player.site_index + 1] - first_index);
 }
 
+GeoPosition SyntheticCity::get_site_position(std::uint64_t edge_index) const {
+  const auto site_index = std::ranges::upper_bound(first_edge_indexes_, edge_index) - first_edge_indexes_.begin() - 1;
+  const auto [row, column] = std::div(static_cast<std::int32_t>(site_index), sites_per_row_);
+  return Projection({}).unproject({column * (site_spacing_cm / 100.0), row * (site_spacing_cm / 100.0)});
+}
+
+void SyntheticCity::append_lease_renewal(std::uint64_t edge_index, Tick tick, Bytes& records) const {
+  // BootId 0 cannot hold a lease.
+  if (edge_index != 0 && (tick + edge_index) % lease_renewal_tick_count == 0) {
+    WireWriter{records}(
+        Command(RegisterSiteCommand{{fmt::format("edge-{}", edge_index), get_site_position(edge_index)}, edge_index}));
+  }
+}
+
+std::size_t SyntheticCity::append_short_sessions(std::uint64_t edge_index, Tick tick, Bytes& records) const {
+  const std::vector<Player>& players = edges_[edge_index].players;
+  const auto get_first_number = [&](Tick join_tick) {
+    return join_tick.get_value() * joins_per_second_ / std::uint64_t{ticks_per_second};
+  };
+  // The joins are numbered, and the edges take them in turn. A player's random id is practically never that low.
+  std::size_t join_count = 0;
+  for (std::uint64_t number = get_first_number(tick) / edges_.size() * edges_.size() + edge_index;
+       number < get_first_number(tick + 1); number += edges_.size()) {
+    if (number < get_first_number(tick)) {
+      continue;
+    }
+    if (number >= joins_per_second_) {
+      WireWriter{records}(Command(CloseCommand{number - joins_per_second_ + 1, 1}));
+    }
+    const WorldPosition position = players.empty() ? WorldPosition{} : players[number % players.size()].position;
+    WireWriter{records}(
+        Command(AttachCommand{number + 1, 1, 0, edge_index, game_.encode_move(position, {}), tick_max}));
+    ++join_count;
+  }
+  return join_count;
+}
+
 void SyntheticCity::append_joins(std::uint64_t edge_index, Tick tick, Bytes& records) const {
   for (const Player& player : edges_[edge_index].players) {
     if ((tick + player.session_id.get_value()) % join_tick_count == 0) {
@@ -122,6 +164,7 @@ CommandCounts SyntheticCity::append_commands(std::uint64_t edge_index, Tick tick
     }
   }
   counts.handover_count = leaving_players.size();
+  counts.join_count = append_short_sessions(edge_index, tick, records);
   for (const Player& player : is_lossless_ ? std::span(leaving_players) : std::span<Player>{}) {
     handle_session(edges_[edge_index], {player.session_id});
     handle_session(edges_[get_edge(player)], {player.session_id, {player.epoch}, {player.sequence}});
@@ -137,7 +180,9 @@ void SyntheticCity::handle_update(std::uint64_t edge_index, const FeedUpdate& up
     }
   });
   for (const SessionSnapshot& session : update.sessions) {
-    handle_session(edge, session);
+    if (player_indexes_.contains(session.session_id)) {
+      handle_session(edge, session);
+    }
   }
 }
 

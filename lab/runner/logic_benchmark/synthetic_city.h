@@ -18,15 +18,19 @@ struct CitySize {
   std::size_t edge_count = site_count;
   /// If not 0, it replaces edge_count: each site gets the nearest number of edges for its initial players.
   std::size_t players_per_server = 0;
+  /// Beside the players, this many sessions join per second. Each sends no input, and closes after 1 s.
+  std::size_t joins_per_second = 0;
 };
 
 struct CommandCounts {
   std::uint64_t input_count = 0;
   std::uint64_t handover_count = 0;
+  std::uint64_t join_count = 0;
 
   void add(const CommandCounts& other) {
     input_count += other.input_count;
     handover_count += other.handover_count;
+    join_count += other.join_count;
   }
 };
 
@@ -49,7 +53,8 @@ class SyntheticCity {
   /// If is_lossless, every command counts as committed at once.
   SyntheticCity(const Game& game, const CitySize& size, bool is_lossless = true);
 
-  /// Both append Command records. A repeated join has no effect. Players start to move at tick 0 of append_commands().
+  /// These append Command records. A repeated join has no effect. Players start to move at tick 0 of append_commands().
+  void append_lease_renewal(std::uint64_t edge_index, Tick tick, Bytes& records) const;
   void append_joins(std::uint64_t edge_index, Tick tick, Bytes& records) const;
   CommandCounts append_commands(std::uint64_t edge_index, Tick tick, Bytes& records, DeferredShare deferred_share = 0);
   void handle_update(std::uint64_t edge_index, const FeedUpdate& update);
@@ -57,6 +62,7 @@ class SyntheticCity {
   [[nodiscard]] std::size_t get_edge_count() const { return edges_.size(); }
   /// The players stay within this distance of the origin along each axis.
   [[nodiscard]] std::int32_t get_extent_cm() const { return extent_cm_; }
+  [[nodiscard]] GeoPosition get_site_position(std::uint64_t edge_index) const;
   [[nodiscard]] BootId get_central_edge() const { return get_edge({.site_index = find_site({})}); }
 
  private:
@@ -90,12 +96,15 @@ class SyntheticCity {
   void handle_session(Edge& edge, const SessionSnapshot& session) const;
   [[nodiscard]] std::uint32_t find_site(WorldPosition position) const;
   [[nodiscard]] BootId get_edge(const Player& player) const;
+  /// Appends the edge's part of CitySize::joins_per_second, and returns the number of its joins.
+  std::size_t append_short_sessions(std::uint64_t edge_index, Tick tick, Bytes& records) const;
   /// Returns true if the player starts a handover.
   bool advance_player(Player& player, std::uint64_t edge_index, Tick tick, Bytes& records) const;
   void forward_inputs(Player& player, Tick tick, SeededRandom& random, Bytes& records) const;
 
   const Game& game_;
   bool is_lossless_;
+  std::size_t joins_per_second_;
   std::int32_t sites_per_row_;
   std::int32_t extent_cm_;
   /// The index of each site's first edge, and lastly the number of edges.

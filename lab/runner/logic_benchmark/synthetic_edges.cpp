@@ -84,6 +84,7 @@ DriverStatistics SyntheticEdges::drive_edges(const std::stop_token& stop_token) 
 
 void SyntheticEdges::send_first_batch(Edge& edge, Tick tick, BenchmarkPhase phase) {
   Bytes commands;
+  city_.append_lease_renewal(edge.index, tick, commands);
   if (phase == BenchmarkPhase::join || (phase == BenchmarkPhase::populate && edge.index == city_.get_central_edge())) {
     city_.append_joins(edge.index, tick, commands);
   } else if (phase > BenchmarkPhase::join) {
@@ -114,6 +115,9 @@ void SyntheticEdges::send_request(const Edge& edge, ByteView commands, bool shou
                       .visible_entity_count_max = visible_entity_count_max_};
   if (should_ping) {
     request.ping_time = Clock::now().time_since_epoch();
+  }
+  if (edge.received_update_count == 0) {
+    request.site_position = city_.get_site_position(edge.index);
   }
   if (Connection* connection = edge.dialer->find_connection()) {
     connection->send_message_now(encode_message(request));

@@ -34,8 +34,8 @@ struct DriverStatistics {
 };
 
 /// Edges that share a thread. Like a real edge, each has a TLS connection to its feed node, sends up to two command
-/// batches per tick, pings, and decodes and acknowledges updates. It tracks only its sessions' sequences, and has no
-/// standby.
+/// batches per tick, renews its lease, pings, and decodes and acknowledges updates. It tracks only its sessions'
+/// sequences, and has no standby.
 class SyntheticEdges {
  public:
   SyntheticEdges(const ClusterConfig& cluster, const GameProfile& profile, SyntheticCity& city,
