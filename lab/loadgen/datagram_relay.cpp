@@ -1,5 +1,6 @@
 #include "loadgen/datagram_relay.h"
 
+#include <sched.h>
 #include <sys/epoll.h>
 #include <unistd.h>
 
@@ -90,6 +91,9 @@ DatagramRelay::DatagramRelay(const Address& address, std::vector<Address> edges,
   check_invariant(epoll_descriptor_ >= 0, "epoll_create1 failed with errno={}", errno);
   std::ranges::sort(edges_);
   thread_ = std::jthread([this](const std::stop_token& stop_token) {
+    // The relay stands for a network device, which does not wait for the edges' threads. This needs CAP_SYS_NICE.
+    const sched_param parameters{.sched_priority = 1};
+    std::ignore = sched_setscheduler(0, SCHED_FIFO, &parameters);
     while (!stop_token.stop_requested()) {
       const TimePoint start_time = std::chrono::steady_clock::now();
       forward_datagrams();
@@ -107,13 +111,17 @@ void DatagramRelay::forward_datagrams() {
   socket_.receive([this](const Address& peer, MutableByteView bundle) { forward_bundle(peer, bundle); });
   std::array<epoll_event, peer_count_max> events;
   const int event_count = epoll_wait(epoll_descriptor_, events.data(), events.size(), 0);
+  Duration hold_time_max{};
   for (const epoll_event& event : std::span(events).first(std::max(event_count, 0))) {
     const auto& peer = *static_cast<const decltype(peer_sockets_)::value_type*>(event.data.ptr);
     const TimePoint now = std::chrono::steady_clock::now();
     peer.second->receive([&](const Address& edge, ByteView datagram) {
-      writer_.add_datagram(peer.first, edge, datagram, now - peer.second->get_receive_time());
+      const Duration hold_time = now - peer.second->get_receive_time();
+      hold_time_max = std::max(hold_time_max, hold_time);
+      writer_.add_datagram(peer.first, edge, datagram, hold_time);
     });
   }
+  hold_time_max_ = std::max(hold_time_max_.load(), hold_time_max);
   writer_.flush();
 }
 

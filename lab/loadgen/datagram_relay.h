@@ -2,6 +2,7 @@
 // receive ordinary datagrams. See journal/full-city.md.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <thread>
 
@@ -62,6 +63,9 @@ class DatagramRelay {
   DatagramRelay& operator=(const DatagramRelay&) = delete;
   ~DatagramRelay();
 
+  /// Returns the longest time that an edge's datagram has waited for its bundle since the last call.
+  [[nodiscard]] Duration take_hold_time_max() { return hold_time_max_.exchange({}); }
+
  private:
   void forward_datagrams();
   void forward_bundle(const Address& peer, MutableByteView bundle);
@@ -74,6 +78,7 @@ class DatagramRelay {
   /// Each peer has its own socket, so that the edges' replies find their way back.
   std::map<Address, std::unique_ptr<UdpSocket>> peer_sockets_;
   int epoll_descriptor_;  ///< Watches peer_sockets_, most of which are empty at any time.
+  std::atomic<Duration> hold_time_max_{};
   std::jthread thread_;
 };
 

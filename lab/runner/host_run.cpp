@@ -208,6 +208,7 @@ class HostRun {
     initial_cpu_seconds_ = result_.cpu_seconds;
 
     HostMeter meter;
+    Duration hold_time_max{};
     RunProgress progress(load_generator_.get_log_path(), scenario_.duration_s);
     for (double time_s = 0, checkpoint_time_s = 0; !has_ended(time_s);) {
       std::this_thread::sleep_for(poll_interval);
@@ -216,9 +217,14 @@ class HostRun {
       if (time_s >= checkpoint_time_s) {
         checkpoint_time_s = get_next_checkpoint_time_s(time_s, scenario_.duration_s);
         measure_usage();
+        const Duration hold_time = relay_ ? relay_->take_hold_time_max() : Duration{};
         if (time_s >= scenario_.warmup_s) {
           meter.add_sample(time_s, read_host_counters());
           result_.usage = meter.get_usage();
+          hold_time_max = std::max(hold_time_max, hold_time);
+          if (relay_) {
+            result_.usage["relay_hold_time_max_ms"] = round_decimal(1000 * to_seconds(hold_time_max), 1);
+          }
         }
         collect_failures();
         result_.faults = injector.get_records();

@@ -16,7 +16,7 @@ TEST(DatagramRelay, carries_datagrams_both_ways_and_only_to_known_edges) {
   UdpSocket edge({edge_host.ip, 0});
   UdpSocket other_service({edge_host.ip, 0});
   const std::uint16_t relay_port = UdpSocket({edge_host.ip, 0}).get_local_address().port;
-  const DatagramRelay relay({edge_host.ip, relay_port}, {edge.get_local_address()}, {player_host});
+  DatagramRelay relay({edge_host.ip, relay_port}, {edge.get_local_address()}, {player_host});
   RelayClient client({player_host.ip, relay_port});
   ASSERT_TRUE(client.is_remote(edge.get_local_address()));
 
@@ -49,6 +49,7 @@ TEST(DatagramRelay, carries_datagrams_both_ways_and_only_to_known_edges) {
       },
       delivery_timeout);
   EXPECT_EQ(sizes, std::vector<std::size_t>(3, 1000));
+  EXPECT_GT(relay.take_hold_time_max(), Duration{});
   EXPECT_EQ(other_service.receive([](const Address&, ByteView) {}), 0U);
 }
 
