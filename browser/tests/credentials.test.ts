@@ -2,7 +2,8 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import type { ConnectOptions } from "../src/index.js";
-import { createStationaryRoute, getFreezeMs, Player, startFixture } from "./player.js";
+import { getFreezeMs } from "./freezes.js";
+import { createStationaryRoute, Player, startFixture } from "./player.js";
 import { hasStrictLimits, openPage } from "./support.js";
 
 const link = { oneWayDelayMs: 15, lossRatio: 0 };

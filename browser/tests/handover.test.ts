@@ -2,7 +2,8 @@ import assert from "node:assert/strict";
 import { availableParallelism } from "node:os";
 import { test } from "node:test";
 
-import { createStationaryRoute, getFreezeMs, Player, startFixture } from "./player.js";
+import { findFreezes, getFreezeMs } from "./freezes.js";
+import { createStationaryRoute, Player, startFixture } from "./player.js";
 import { getPercentile, hasStrictLimits, waitUntil } from "./support.js";
 
 const origin = { eastM: 0, northM: 0 };
@@ -26,6 +27,8 @@ test("hands_over_200_times_with_loss", async (context) => {
   for (const [index, player] of players.entries()) {
     await player.handle.evaluate((page, route) => route && page.setRoute(route), routes[index]);
   }
+  const rideStartMs = performance.timeOrigin + performance.now();
+  fixture.cluster.link.latenessMaxMs = 0;
   const countHandovers = async () =>
     (await Promise.all(players.map((player) => player.countCompletedAttempts("handover_finished")))).reduce(
       (sum, count) => sum + count,
@@ -36,6 +39,7 @@ test("hands_over_200_times_with_loss", async (context) => {
     1_700_000 / Math.min(playerCount, 3),
   );
 
+  context.diagnostic(`link_lateness_max_ms=${fixture.cluster.link.latenessMaxMs.toFixed(0)}`);
   const records = await Promise.all(players.map((player) => player.finish()));
   assert.equal(
     await fixture.cluster.readMetric("logic_applied_inputs_total"),
@@ -50,6 +54,30 @@ test("hands_over_200_times_with_loss", async (context) => {
           record.attemptStartTimesMs.findLast((startMs) => startMs < timeMs - (outcome === "completed" ? 900 : 0)) ?? 0;
         return { outcome, freezeMs: getFreezeMs(record, startMs - 500, timeMs) };
       }),
+  );
+  // Each is player@milliseconds since the start of the rides:cause:missed refreshes. A stalled host hits all players.
+  const freezes = records
+    .flatMap((record, playerIndex) =>
+      findFreezes(record, rideStartMs - record.timeOriginMs).map((freeze) => ({
+        ...freeze,
+        playerIndex,
+        startMs: Math.round(freeze.startMs + record.timeOriginMs - rideStartMs),
+      })),
+    )
+    .sort((first, second) => first.startMs - second.startMs);
+  context.diagnostic(
+    freezes
+      .map(
+        ({ playerIndex, startMs, cause, lengthMs }) =>
+          `${playerIndex}@${startMs}:${cause}:${Math.round(lengthMs * 0.06)}`,
+      )
+      .join(" "),
+  );
+  const poseAgesMs = records.flatMap(({ frames }) => frames.map((frame) => frame.callTimeMs - frame.poseTimeMs));
+  const countFreezes = (cause: string) =>
+    `${cause}_freeze_count=${freezes.filter((freeze) => freeze.cause === cause).length}`;
+  context.diagnostic(
+    `${["page", "arrival", "client"].map(countFreezes).join(" ")} pose_age_p99_ms=${getPercentile(poseAgesMs, 99).toFixed(0)}`,
   );
   const freezesMs = handovers.map(({ freezeMs }) => freezeMs);
   const completedCount = handovers.filter(({ outcome }) => outcome === "completed").length;

@@ -13,6 +13,8 @@ const ipAndUdpHeaderSize = 28;
 export class Link {
   /** The wait at the bottleneck and the size of each downlink datagram. */
   readonly downlinkSamples: { queueDelayMs: number; size: number }[] = [];
+  /** The most by which this process has delivered a datagram late. */
+  latenessMaxMs = 0;
   readonly #sockets: Socket[] = [];
   #queueEndMs = 0;
   #isClosed = false;
@@ -64,7 +66,9 @@ export class Link {
 
   #delay(extraDelayMs: number, send: () => void): void {
     if (Math.random() >= this.conditions.lossRatio) {
+      const dueTimeMs = performance.now() + this.conditions.oneWayDelayMs + extraDelayMs;
       setTimeout(() => {
+        this.latenessMaxMs = Math.max(this.latenessMaxMs, performance.now() - dueTimeMs);
         if (!this.#isClosed) {
           send();
         }

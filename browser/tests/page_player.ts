@@ -8,13 +8,27 @@ export interface Route {
   legDurationMs: number;
 }
 
+export interface FrameRecord {
+  /** When the page got the frame, and the timestamp of that refresh. */
+  callTimeMs: number;
+  refreshTimeMs: number;
+  receiveTimeMs: number;
+  poseTimeMs: number;
+  /** The first call since the previous frame that returned none, or null. */
+  emptyCallTimeMs: number | null;
+  tick: number;
+  inputSequence: number;
+  siteId: string;
+}
+
 export interface PlayerRecord {
-  /** Each new frame, with the time at which the page got it and its refresh. */
-  frames: { callTimeMs: number; refreshTimeMs: number; tick: number; inputSequence: number; siteId: string }[];
+  /** Each new frame. */
+  frames: FrameRecord[];
   events: (Pick<ClientEvent, "type" | "outcome" | "reason" | "siteId"> & { timeMs: number; inputSequence: number })[];
   /** When the status named a new destination. */
   attemptStartTimesMs: number[];
   sentInputCount: number;
+  timeOriginMs: number;
 }
 
 const refreshIntervalMs = 1000 / 60;
@@ -22,11 +36,18 @@ const inputIntervalMs = 500;
 
 /** Rides, turns its head and taps, and records what it gets. */
 export class PagePlayer {
-  readonly record: PlayerRecord = { frames: [], events: [], attemptStartTimesMs: [], sentInputCount: 0 };
+  readonly record: PlayerRecord = {
+    frames: [],
+    events: [],
+    attemptStartTimesMs: [],
+    sentInputCount: 0,
+    timeOriginMs: performance.timeOrigin,
+  };
   isTapping = true;
   #routeStartMs = performance.now();
   #destinationSiteId = "";
   #inputTimeMs = -Infinity;
+  #emptyCallTimeMs: number | null = null;
   #animationFrame = requestAnimationFrame((timeMs) => this.#handleRefresh(timeMs));
 
   static async connect(options: ConnectOptions, route: Route): Promise<PagePlayer> {
@@ -54,10 +75,19 @@ export class PagePlayer {
     this.client.setPose({ yaw: callTimeMs * 0.012, fieldOfView: 90 });
     const frame = this.client.getFrame(refreshTimeMs + refreshIntervalMs);
     if (frame !== null) {
-      const [tick, inputSequence, siteId] = [Number(frame.tick), Number(frame.inputSequence), frame.siteId];
-      this.record.frames.push({ callTimeMs, refreshTimeMs, tick, inputSequence, siteId });
+      this.record.frames.push({
+        callTimeMs,
+        refreshTimeMs,
+        receiveTimeMs: frame.receiveTimeMs,
+        poseTimeMs: frame.poseTimeMs,
+        emptyCallTimeMs: this.#emptyCallTimeMs,
+        tick: Number(frame.tick),
+        inputSequence: Number(frame.inputSequence),
+        siteId: frame.siteId,
+      });
       frame.image.close();
     }
+    this.#emptyCallTimeMs = frame === null ? (this.#emptyCallTimeMs ?? callTimeMs) : null;
     for (let event; (event = this.client.pollEvent());) {
       const { type, outcome, reason, siteId } = event;
       this.record.events.push({

@@ -111,21 +111,3 @@ export function checkRecord({ frames, events, sentInputCount }: PlayerRecord): v
     Array.from({ length: sentInputCount }, (_, index) => index + 1),
   );
 }
-
-/**
- * Returns the longest freeze that overlaps the interval. A gap between two frames counts in whole refreshes, by the
- * refreshes' timestamps or by the times of the callbacks, whichever is longer, since a timestamp hides a late callback.
- */
-export function getFreezeMs({ frames }: PlayerRecord, startMs: number, endMs = Infinity): number {
-  const refreshIntervalMs = 1000 / 60;
-  let missedCount = 0;
-  frames.reduce((previous, frame) => {
-    if (frame.callTimeMs > startMs && previous.callTimeMs < endMs) {
-      const refreshCount = Math.round((frame.refreshTimeMs - previous.refreshTimeMs) / refreshIntervalMs);
-      const lateCount = Math.floor((frame.callTimeMs - frame.refreshTimeMs) / refreshIntervalMs);
-      missedCount = Math.max(missedCount, refreshCount - 1 + lateCount);
-    }
-    return frame;
-  });
-  return missedCount * refreshIntervalMs;
-}

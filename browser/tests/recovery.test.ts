@@ -2,7 +2,8 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { createStationaryRoute, getFreezeMs, Player, startFixture } from "./player.js";
+import { getFreezeMs } from "./freezes.js";
+import { createStationaryRoute, Player, startFixture } from "./player.js";
 import { hasStrictLimits, waitUntil } from "./support.js";
 
 const origin = { eastM: 0, northM: 0 };
