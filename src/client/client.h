@@ -5,7 +5,7 @@
 #include "client/api/client_events.h"
 #include "client/api/client_results.h"
 #include "client/api/client_settings.h"
-#include "client/api/unlocked_runner.h"
+#include "client/decoding/unlocked_runner.h"
 #include "client/transport/flow_monitor.h"
 #include "imaging/reprojection.h"
 #include "protocol/environment.h"

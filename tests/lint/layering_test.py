@@ -11,12 +11,10 @@ CHECK_PATH = ROOT / "cmake/layering.cmake"
 # The directories of src/client, lowest first.
 CLIENT_LAYERS = ["pose", "rate", "sites", "decoding", "api", "transport", "cues", "reports", "gate", "playout",
                  "session", "attempts", "requests", "presentation", "client"]
-# The files that belong to a lower layer than their directory.
-FILE_LAYERS = {"unlocked_runner.h": "decoding"}
 
 
 def get_layer_index(path: Path) -> int:
-    return CLIENT_LAYERS.index(FILE_LAYERS.get(path.name, path.parent.name))
+    return CLIENT_LAYERS.index(path.parent.name)
 
 
 class LayeringTest(unittest.TestCase):

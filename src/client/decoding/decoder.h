@@ -7,7 +7,7 @@
 #include <memory>
 #include <variant>
 
-#include "client/api/unlocked_runner.h"
+#include "client/decoding/unlocked_runner.h"
 #include "protocol/identifiers.h"
 #include "twinrender/stream_codec.h"
 
