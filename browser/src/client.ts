@@ -1,7 +1,7 @@
 import loadCoreModule, { type Core, type CoreModule } from "./core.js";
 import { DataChannel } from "./data_channel.js";
 import { DeadlineTimer } from "./deadline_timer.js";
-import { colorSpace, Decoders, h264Config } from "./decoders.js";
+import { colorSpace, Decoders, h264Config, startDecoderWorker } from "./decoders.js";
 import { Transport } from "./transport.js";
 import {
   ClientError,
@@ -26,6 +26,8 @@ export interface ConnectOptions {
   projection?: (typeof projections)[number];
 }
 
+/** A backlog of software decodes continues in a later task, so that it does not delay a refresh. */
+const taskDurationMaxMs = 4;
 const fingerprintPattern = /^([0-9A-F]{2}:){31}[0-9A-F]{2}$/;
 
 async function checkSupport(settings: Settings): Promise<void> {
@@ -57,17 +59,19 @@ export class Client {
   static async connect(options: ConnectOptions): Promise<Client> {
     await checkSupport(options.settings);
     const algorithm: EcKeyGenParams = { name: "ECDSA", namedCurve: "P-256" };
-    const [module, certificate] = await Promise.all([
+    const [module, certificate, decoderWorker] = await Promise.all([
       loadCoreModule(),
       RTCPeerConnection.generateCertificate(algorithm),
+      options.settings.codec === "h264" ? startDecoderWorker() : null,
     ]);
-    return new Client(options, module, certificate);
+    return new Client(options, module, certificate, decoderWorker);
   }
 
   private constructor(
     { settings, credentials, joinPayload = new Uint8Array(), projection }: ConnectOptions,
     module: CoreModule,
     certificate: RTCCertificate,
+    decoderWorker: Worker | null,
   ) {
     this.#format = settings.frame_format;
     this.#fingerprints = settings.certificate_fingerprints;
@@ -79,7 +83,7 @@ export class Client {
       releaseSurface: (surface) => this.#decoders.takeImage(surface).close(),
       recordError: (result, message) => (this.#error = new ClientError(errorCodes[-result - 1] ?? "internal", message)),
     });
-    this.#decoders = new Decoders(this.#core, () => this.#timer.expire());
+    this.#decoders = new Decoders(this.#core, decoderWorker, () => this.#process());
     this.#transport = new Transport(
       (ip, port, handlers) => {
         const edge = { ip, port, fingerprint: this.#getFingerprint(), ...this.#core.createIceParameters() };
@@ -87,12 +91,13 @@ export class Client {
       },
       (datagram) => {
         if (!this.#isClosed) {
-          this.#callCore((core) => core.receiveDatagram(datagram));
+          this.#core.receiveDatagram(datagram);
+          this.#process();
         }
       },
     );
     try {
-      this.#callCore((core) => core.connect(settings, credentials, joinPayload, settings.codec === "h264"));
+      this.#callCore((core) => core.connect(settings, credentials, joinPayload, decoderWorker !== null));
       this.#getFingerprint();
       if (projection !== undefined) {
         this.#callCore((core) => core.enableReprojection(projections.indexOf(projection) + 1));
@@ -181,6 +186,7 @@ export class Client {
     if (!this.#isClosed) {
       this.#isClosed = true;
       this.#core.delete();
+      this.#decoders.close();
       this.#timer.close();
       this.#transport.close();
     }
@@ -204,8 +210,16 @@ export class Client {
     return result;
   }
 
+  /** On a busy page each task waits for a refresh's rendering, so one task does all steps that are due. */
   #process(): void {
-    this.#timer.setDeadline(this.#checkResult(this.#core.process()));
+    const endMs = performance.now() + taskDurationMaxMs;
+    let deadlineMs: number;
+    let nowMs: number;
+    do {
+      deadlineMs = this.#checkResult(this.#core.process());
+      nowMs = performance.now();
+    } while (deadlineMs <= nowMs && nowMs < endMs);
+    this.#timer.setDeadline(deadlineMs);
   }
 
   #getFingerprint(): string {

@@ -5,6 +5,8 @@ const delayMaxMs = 60_000;
 export class DeadlineTimer {
   readonly #ports = new MessageChannel();
   #timeout: ReturnType<typeof setTimeout> | undefined;
+  /** That of the pending timeout. */
+  #deadlineMs: number | null = null;
   #isPosted = false;
 
   constructor(handleDeadline: () => void) {
@@ -16,12 +18,23 @@ export class DeadlineTimer {
 
   /** Replaces the deadline, unless the callback is already queued. */
   setDeadline(deadlineMs: number): void {
+    if (deadlineMs === this.#deadlineMs) {
+      return;
+    }
     clearTimeout(this.#timeout);
+    this.#deadlineMs = null;
     const delayMs = deadlineMs - performance.now();
     if (delayMs <= 0) {
       this.expire();
     } else {
-      this.#timeout = setTimeout(() => this.expire(), Math.min(Math.ceil(delayMs), delayMaxMs));
+      this.#deadlineMs = deadlineMs;
+      this.#timeout = setTimeout(
+        () => {
+          this.#deadlineMs = null;
+          this.expire();
+        },
+        Math.min(Math.ceil(delayMs), delayMaxMs),
+      );
     }
   }
 

@@ -1,4 +1,6 @@
 import type { Core } from "./core.js";
+import type { DecoderReply, DecoderRequest } from "./decoder_worker.js";
+import { ClientError } from "./types.js";
 
 export type DecoderReports = Pick<Core, "reportDecoderReady" | "reportDecoderFailure" | "reportSurface">;
 
@@ -15,69 +17,58 @@ export const h264Config: VideoDecoderConfig = { codec: "avc1.42e02a", optimizeFo
 
 const tickPeriodUs = 16_667;
 
-interface Decoder {
-  videoDecoder: VideoDecoder;
-  /** Timestamps count from it, since a tick may exceed a number's precision. */
-  firstTick: bigint | null;
+/** Resolves once the worker runs. */
+export function startDecoderWorker(): Promise<Worker> {
+  return new Promise((resolve, reject) => {
+    const worker = new Worker(new URL("./decoder_worker.js", import.meta.url), { type: "module" });
+    worker.onmessage = () => resolve(worker);
+    worker.onerror = () =>
+      reject(new ClientError("system", "cannot start decoder_worker.js, which must come from the page's origin"));
+  });
 }
 
-/** The core's H.264 decoders, in WebCodecs. A surface is the key of a VideoFrame. */
+/** The core's H.264 decoders, in a worker. A surface is the key of a VideoFrame. */
 export class Decoders {
-  readonly #decoders = new Map<number, Decoder>();
+  /** By decoder. Timestamps count from it, since a tick may exceed a number's precision. */
+  readonly #firstTicks = new Map<number, bigint>();
   readonly #images = new Map<number, VideoFrame>();
   #lastSurface = 0;
 
-  /** handleReport follows each report that does not come from inside the core. */
+  /** worker is null with another codec. handleReport follows each report that does not come from inside the core. */
   constructor(
     readonly core: DecoderReports,
+    readonly worker: Worker | null,
     readonly handleReport: () => void,
-  ) {}
+  ) {
+    if (worker !== null) {
+      worker.onmessage = ({ data }: MessageEvent<DecoderReply>) => this.#handleReply(data);
+    }
+  }
 
   create(decoderId: number): void {
-    const decoder: Decoder = {
-      firstTick: null,
-      videoDecoder: new VideoDecoder({
-        output: (image) => {
-          const tick = (decoder.firstTick ?? 0n) + BigInt(Math.round(image.timestamp / tickPeriodUs));
-          const surface = ++this.#lastSurface;
-          this.#images.set(surface, image);
-          if (!this.core.reportSurface(decoderId, tick, surface)) {
-            this.takeImage(surface).close();
-          }
-          this.handleReport();
-        },
-        error: () => {
-          if (this.#decoders.has(decoderId)) {
-            this.core.reportDecoderFailure(decoderId);
-            this.handleReport();
-          }
-        },
-      }),
-    };
-    this.#decoders.set(decoderId, decoder);
-    decoder.videoDecoder.configure(h264Config);
+    this.#sendRequest({ type: "create", decoderId, config: h264Config });
     this.core.reportDecoderReady(decoderId);
   }
 
   decode(decoderId: number, tick: bigint, isKeyframe: boolean, data: Uint8Array): void {
-    const decoder = this.#decoders.get(decoderId);
-    if (decoder === undefined) {
-      return;
-    }
-    decoder.firstTick ??= tick;
-    const timestamp = Number(tick - decoder.firstTick) * tickPeriodUs;
-    try {
-      decoder.videoDecoder.decode(new EncodedVideoChunk({ type: isKeyframe ? "key" : "delta", timestamp, data }));
-    } catch {
-      this.core.reportDecoderFailure(decoderId);
-    }
+    const firstTick = this.#firstTicks.get(decoderId) ?? tick;
+    this.#firstTicks.set(decoderId, firstTick);
+    const timestamp = Number(tick - firstTick) * tickPeriodUs;
+    // A message would copy the whole buffer of a view, which is the core's memory.
+    const chunk = { type: isKeyframe ? "key" : "delta", timestamp, data: data.slice() } as const;
+    this.#sendRequest({ type: "decode", decoderId, chunk });
   }
 
   destroy(decoderId: number): void {
-    const videoDecoder = this.#decoders.get(decoderId)?.videoDecoder;
-    this.#decoders.delete(decoderId);
-    if (videoDecoder?.state === "configured") {
-      videoDecoder.close();
+    this.#firstTicks.delete(decoderId);
+    this.#sendRequest({ type: "destroy", decoderId });
+  }
+
+  /** Call it after the core's end. */
+  close(): void {
+    if (this.worker !== null) {
+      this.worker.onmessage = null;
+      this.worker.terminate();
     }
   }
 
@@ -89,5 +80,28 @@ export class Decoders {
     }
     this.#images.delete(surface);
     return image;
+  }
+
+  #sendRequest(request: DecoderRequest): void {
+    this.worker?.postMessage(request);
+  }
+
+  #handleReply(reply: DecoderReply): void {
+    if (reply.type === "image") {
+      this.#reportImage(reply.decoderId, reply.image);
+    } else if (reply.type === "failure") {
+      this.core.reportDecoderFailure(reply.decoderId);
+    }
+    this.handleReport();
+  }
+
+  #reportImage(decoderId: number, image: VideoFrame): void {
+    const firstTick = this.#firstTicks.get(decoderId);
+    const surface = ++this.#lastSurface;
+    this.#images.set(surface, image);
+    const tickOffset = BigInt(Math.round(image.timestamp / tickPeriodUs));
+    if (firstTick === undefined || !this.core.reportSurface(decoderId, firstTick + tickOffset, surface)) {
+      this.takeImage(surface).close();
+    }
   }
 }

@@ -92,6 +92,25 @@ test("hands_over_200_times_with_loss", async (context) => {
   }
 });
 
+test("hands_over_on_a_page_whose_thread_is_never_idle", async (context) => {
+  const sites = [origin, { eastM: 200, northM: 0 }];
+  const fixture = await startFixture(context, { sites, link: { oneWayDelayMs: 15, lossRatio: 0 } });
+  const player = await Player.join(fixture, createStationaryRoute(origin));
+  await player.handle.evaluate((page, waypoints) => {
+    const renderSlowly = () => {
+      requestAnimationFrame(renderSlowly);
+      for (const endMs = performance.now() + 25; performance.now() < endMs;);
+    };
+    renderSlowly();
+    page.setRoute({ waypoints, legDurationMs: 4000 });
+  }, sites);
+  await waitUntil(
+    "2 handovers have completed",
+    async () => (await player.countCompletedAttempts("handover_finished")) >= 2,
+  );
+  await player.finish();
+});
+
 test("leaves_a_draining_edge_on_a_long_path", async (context) => {
   const sites = [origin, { eastM: 300, northM: 0 }];
   const fixture = await startFixture(context, { sites, link: { oneWayDelayMs: 30, lossRatio: 0 } });
