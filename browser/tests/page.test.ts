@@ -1,12 +1,13 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { cpSync, readFileSync, writeFileSync } from "node:fs";
+import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
 import type { Page } from "puppeteer-core";
 
 import { Backend, packageDirectory, startServer } from "../demo/server.js";
+import type { Frame } from "../src/index.js";
 import { Cluster, program } from "./cluster.js";
 import { createDirectory, launchBrowser, openPage, waitUntil } from "./support.js";
 
@@ -37,14 +38,10 @@ async function waitForBlueSky(page: Page, selector: string): Promise<void> {
 }
 
 test("plays_the_page_at_the_size_of_a_phone", async (context) => {
-  const browser = await launchBrowser(context);
+  const browser = await launchBrowser(context, { hasWebGl: false });
   context.after(() => execFileSync(program, ["cluster", "down", directory]));
   const directory = createDirectory(context);
-  // Without a GPU, drawing the demo's 640x360 frames takes several cores. The other tests cover that size.
-  const scenarioDirectory = createDirectory(context);
-  const scenarioPath = join(scenarioDirectory, "scenario.toml");
-  cpSync(join(packageDirectory, "demo/scenario"), scenarioDirectory, { recursive: true });
-  writeFileSync(scenarioPath, readFileSync(scenarioPath, "utf8").replace("frame_scale = 5", "frame_scale = 2"));
+  const scenarioPath = join(packageDirectory, "demo/scenario/scenario.toml");
   execFileSync(program, ["cluster", "up", directory, "--scenario", scenarioPath]);
   const { server, url } = await startServer(new Backend(program, join(directory, "cluster.toml")), 0);
   context.after(() => server.close());
@@ -130,4 +127,36 @@ test("plays_the_packed_package_outside_the_checkout", async (context) => {
   const page = await openPage(browser, `${url}index.html`);
   await waitUntil("a frame has the input", async () => (await page.title()) === "applied");
   await waitForBlueSky(page, "canvas");
+});
+
+test("blends_and_reprojects_with_webgl_and_without", async (context) => {
+  const { server, url } = await startServer(new Backend(program, ""), 0);
+  context.after(() => server.close());
+  const page = await openPage(await launchBrowser(context), `${url}tests/index.html`);
+  for (const contextType of ["webgl2", "2d"]) {
+    const pixels = await page.evaluate(
+      async (path, contextType) => {
+        const { FrameView } = (await import(path)) as typeof import("../src/index.js");
+        const canvas = Object.assign(document.createElement("canvas"), { width: 64, height: 64 });
+        canvas.getContext(contextType);
+        // The gray level is 2 * x + y.
+        const data = new Uint8Array(64 * 64 * 4).map((_, index) =>
+          index % 4 === 3 ? 255 : 2 * ((index >> 2) % 64) + (index >> 8),
+        );
+        const image = new VideoFrame(data, { format: "RGBA", codedWidth: 64, codedHeight: 64, timestamp: 0 });
+        const view = new FrameView(canvas);
+        view.setFrame({ image, lumaGain: 1.25, lumaOffset: 10 } as Frame);
+        view.draw([1, 0, 0.25, 0, 0.5, 0.75, 0, 0, 2]);
+        const copy = new OffscreenCanvas(64, 64).getContext("2d");
+        copy?.drawImage(canvas, 0, 0);
+        return [copy?.getImageData(8, 16, 1, 1).data[0], copy?.getImageData(48, 32, 1, 1).data[0]];
+      },
+      "/dist/src/index.js",
+      contextType,
+    );
+    // The two display pixels show the frame's (12, 28) and (32, 32).
+    for (const [index, level] of [52, 96].entries()) {
+      assert(Math.abs((pixels[index] ?? 0) - (1.25 * level + 10)) <= 3, `${contextType} has pixels=${pixels.join()}`);
+    }
+  }
 });

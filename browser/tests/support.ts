@@ -33,12 +33,16 @@ export function createDirectory(test: TestContext): string {
   return directory;
 }
 
-/** The browser sends to loopback only, throttles hidden tabs as a user's does, and closes with the test. */
-export async function launchBrowser(test: TestContext): Promise<Browser> {
+/**
+ * The browser sends to loopback only, throttles hidden tabs as a user's does, and closes with the test. It has no GPU,
+ * so its WebGL is in software.
+ */
+export async function launchBrowser(test: TestContext, { hasWebGl = true } = {}): Promise<Browser> {
   const browser = await launch({
     executablePath: execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
     args: [
-      ...["--disable-gpu", "--enable-unsafe-swiftshader", "--disable-quic", "--disable-component-update"],
+      ...["--disable-gpu", "--disable-quic", "--disable-component-update"],
+      hasWebGl ? "--enable-unsafe-swiftshader" : "--disable-software-rasterizer",
       "--disable-features=WebRtcHideLocalIpsWithMdns",
       ...(process.getuid?.() === 0 ? ["--no-sandbox"] : []),
     ],
