@@ -11,9 +11,10 @@ file(GLOB example_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/examples/engin
 add_library(engine_example_objects OBJECT ${example_sources})
 target_include_directories(engine_example_objects PRIVATE ${PROJECT_SOURCE_DIR}/include)
 
-target_compile_definitions(engine_test PRIVATE $<$<BOOL:${TWINRENDER_SANITIZERS}>:TWINRENDER_HAS_SANITIZERS>)
 # A program without the sanitizer's runtime cannot link an instrumented library.
-if(NOT TWINRENDER_SANITIZERS)
+if(TWINRENDER_SANITIZERS)
+  target_compile_definitions(engine_test PRIVATE TWINRENDER_HAS_SANITIZERS)
+else()
   foreach(engine sparks godot)
     add_test(NAME engine.installed_${engine}
       COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/installed_engine_test.sh ${PROJECT_BINARY_DIR} ${engine})
