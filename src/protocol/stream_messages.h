@@ -140,6 +140,10 @@ struct StreamUpdate {
   std::uint8_t loss_percent = 0;       ///< Of the stream's datagrams of about the last 0.5 s.
   /// The client cannot read its pictures, so it needs signatures even with a lossless codec.
   bool has_surfaces = false;
+  /// The stream's LossCounts since the previous update, unless the session's own queue explains them.
+  std::uint8_t lost_count = 0;
+  std::uint8_t tail_loss_count = 0;
+  std::uint8_t head_loss_count = 0;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.send_time, self.role, self.timeline_id, self.clock_epoch, self.request, self.render_budget,
@@ -147,7 +151,7 @@ struct StreamUpdate {
           self.inputs, self.stall_report, self.feedback, self.unacknowledged_tick_count_max,
           Compact(self.bitrate_kbit_per_s), self.should_send_checksum, self.should_send_pairs,
           Compact(self.pacing_kbit_per_s), self.signature_percent, self.is_path_long, self.loss_percent,
-          self.has_surfaces);
+          self.has_surfaces, self.lost_count, self.tail_loss_count, self.head_loss_count);
   }
   static constexpr std::size_t fixed_field_count = 22;
 };
@@ -280,6 +284,10 @@ struct StreamStatus {
   std::uint32_t drain_remaining_ms = 0;
   /// A logic node has stored the client's reports up to this one. Only a few statuses after a report have it.
   ReportSequence stored_report_sequence = 0;
+  /// The low bits of the total size of the datagrams that the instance has received, with their IP and UDP headers.
+  std::uint16_t received_size = 0;
+  /// The length of the pauses that the edge process has recently had again and again, or 0.
+  std::uint8_t pause_ms = 0;
 
   [[nodiscard]] bool is_preparing() const { return phase == StreamPhase::loading || phase == StreamPhase::warming_up; }
 
@@ -290,7 +298,7 @@ struct StreamStatus {
           Compact(self.bitrate_max_kbit_per_s), self.is_edge_late, self.should_evacuate, self.frame_rate_max,
           self.has_send_backlog, self.are_paths_long, Compact(self.lateness_ms), self.phase,
           Compact(self.ready_delay_ms), self.render_latency_ms, self.has_second_rendering,
-          Compact(self.drain_remaining_ms), self.stored_report_sequence);
+          Compact(self.drain_remaining_ms), self.stored_report_sequence, self.received_size, self.pause_ms);
   }
   static constexpr std::size_t fixed_field_count = 20;
 };
@@ -354,8 +362,10 @@ struct FrameShard {
 
 /// The variant index, the other fields of FrameShard and the length of its data take at most 20 bytes.
 inline constexpr std::size_t shard_size_max = stream_plaintext_size_max - 20;
-/// The shard's fields, the envelope, and the IPv4 and UDP headers.
-inline constexpr std::size_t packet_overhead_size = datagram_size_max - shard_size_max + 28;
+/// The IPv4 and UDP headers.
+inline constexpr std::size_t ip_udp_header_size = 28;
+/// The shard's fields, the envelope, and those headers.
+inline constexpr std::size_t packet_overhead_size = datagram_size_max - shard_size_max + ip_udp_header_size;
 inline constexpr std::size_t frame_payload_size_max = data_shard_count_max * shard_size_max;
 /// Bounds what precedes the image in a frame's payload.
 constexpr std::size_t get_frame_prefix_size_max(std::size_t signature_size) {
