@@ -98,6 +98,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [The nearby part of the directory](nearby-directory.md)
 - [The logic tier at 100,000 players](logic-tier-scale.md)
 - [The whole city on separate machines](full-city.md)
+- [The city with every frame remote](remote-city.md)
 - [Running on real hosts](real-hosts.md)
 
 ## Operation

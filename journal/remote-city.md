@@ -26,3 +26,28 @@ One machine has no network between its hosts, and its processes do not stall ind
 The study made frames remote by giving `edge` hosts a weight that covered all servers. The host list now has the role `player`, and `edge` hosts
 share all servers if there is no `district` host. Each pair of hosts costs up to 500 bundles per second each way, so a cohort is also offered the
 hosts that already hold players of its servers' hosts.
+
+## First runs: 40 machines of four cores
+
+Each run is `scenario generate crowd-event --players 5000 --event-players 1500 --duration 60 --players-per-server 90 --logic-learners 2` with
+`--relay`, on virtual machines with AMD EPYC processors whose traffic passes through user-space tunnels. The first two have the generator's own rate of
+74 handovers per second, and 6, 18 and 16 hosts for logic, edges and players. The others have `--handovers-per-s 31`, the city's rate, which gives 40 to 49 with the
+crowd's walk, and 4, 21 and 15 hosts. Times are in milliseconds.
+
+| Build, seed | Freeze p99 | Frozen handovers | Missed | Ungated switches | Overdue | Tap p99 | Pose age p50 / p99 | Bytes | Sessions per edge core | Most stolen, hosts over 30% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| e467cee, 301 | 217 | 1,321 of 4,116 | 2.83% | 699 | 9.9% | 467 | 52 / 219 | 1,482 | 246 | 58%, 6 |
+| e467cee, 302 | 167 | 839 of 4,025 | 2.31% | 815 | 6.2% | 358 | 52 / 219 | 1,420 | 252 | 56%, 5 |
+| e467cee, 311 | 150 | 343 of 2,393 | 0.805% | 1,096 | 11.8% | 221 | 52 / 152 | 1,298 | 260 | 60%, 2 |
+| 25d9a97, 311 | 133 | 186 of 2,189 | 1.03% | 6 | 0.9% | 271 | 69 / 219 | 948 | 348 | 49%, 6 |
+| e467cee, 312, with `--history` | 233 | 750 of 2,840 | 2.26% | 975 | 16.8% | 399 | 52 / 252 | 1,343 | 254 | 58%, 10 |
+
+All five broke the freeze promise and kept the others. **The new build was worse than the release** on its edges: 57,000 missed refreshes had a late edge against 12,000, and 21,000 a silent one against
+4,000. Three quarters of the release's misses belonged to one starved host with players.
+
+We first blamed long stalls of the virtual CPUs. In the last run, a real-time thread on each of the 160 recorded 7 stalls of 80 ms or more, but the players had 18,000 gaps of over 100 ms, and in
+85% of them neither host had a stall of 40 ms. The gaps hit all edges of one host toward all player hosts at once, for 100 to 300 ms. So they are backlogs on a host that is briefly saturated:
+
+- The tunnel takes about one of the four cores, and the relay's one thread a third of another, at the edges' priority. It now has real-time priority and reports its longest wait.
+- Second renderings added 50% to the frames. Each edge saw idle workers, and not that five edges shared the host.
+- Retransmissions doubled, and 8,600 hedges created instances just then.
