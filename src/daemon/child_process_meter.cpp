@@ -28,11 +28,6 @@ std::uint64_t read_private_bytes(pid_t process_id) {
 
 }  // namespace
 
-std::optional<Duration> read_cpu_clock(clockid_t clock_id) {
-  timespec time{};
-  return clock_gettime(clock_id, &time) == 0 ? std::optional(time.tv_sec * 1s + time.tv_nsec * 1ns) : std::nullopt;
-}
-
 void ChildProcessMeter::find_processes() {
   std::vector<pid_t> process_ids;
   append_children("/proc/thread-self", process_ids);

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "edge/renderers/renderer_driver.h"
+#include "runtime/cpu_clock.h"
 
 namespace twinrender {
 
@@ -20,8 +21,5 @@ class ChildProcessMeter {
   std::map<pid_t, Duration> cpu_times_;
   MeasuredUsage usage_;
 };
-
-/// Returns the time of a CPU clock, or nothing if its process or thread has exited.
-[[nodiscard]] std::optional<Duration> read_cpu_clock(clockid_t clock_id);
 
 }  // namespace twinrender

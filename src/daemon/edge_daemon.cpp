@@ -72,6 +72,9 @@ std::deque<WorkerLoop> open_workers(const EdgeConfig& config, const NodeHooks& h
   if (has_gateway) {
     raise_descriptor_limit();
     gateway.emplace(std::move(sockets.back()), config.max_browser_connections, token_keys);
+    if (config.realtime_priority != 0) {
+      gateway->set_realtime_priority(config.realtime_priority);
+    }
     sockets.pop_back();
   }
   for (std::size_t index = 0; index < config.settings.worker_count; ++index) {

@@ -83,11 +83,15 @@ void Gateway::set_token_keys(std::vector<TokenKey> keys) {
   }
 }
 
-void Gateway::handle_browser_datagram(TimePoint now, const Address& browser, ByteView datagram) {
+bool Gateway::handle_browser_datagram(TimePoint now, const Address& browser, ByteView datagram) {
   const std::optional<BindingRequest> request = parse_binding_request(datagram);
-  if (!(request ? handle_binding_request(now, browser, *request) : handle_dtls_datagram(now, browser, datagram))) {
+  if (!request) {
+    return handle_dtls_datagram(now, browser, datagram);
+  }
+  if (!handle_binding_request(now, browser, *request)) {
     ++statistics_.rejected_datagram_count;
   }
+  return false;
 }
 
 bool Gateway::handle_binding_request(TimePoint now, const Address& browser, const BindingRequest& request) {
@@ -170,6 +174,7 @@ void Gateway::close_connection(const Connection& connection) {
 bool Gateway::handle_dtls_datagram(TimePoint now, const Address& browser, ByteView datagram) {
   const auto path = paths_.find(browser);
   if (path == paths_.end()) {
+    ++statistics_.rejected_datagram_count;
     return false;
   }
   Connection& connection = *path->second.connection;
@@ -178,11 +183,13 @@ bool Gateway::handle_dtls_datagram(TimePoint now, const Address& browser, ByteVi
     connection.current_address = browser;
     connection.send_budget += amplification_factor_max * datagram.size();
   }
+  bool has_record = false;
   bool is_valid = true;
   connection.run_with_destination(browser, [&] {
     connection.dtls.handle_datagram(datagram, [&](ByteView packet) {
       connection.current_address = browser;
       connection.receive_time = now;
+      has_record = true;
       is_valid = connection.sctp.handle_packet(
           now, packet, [&](ByteView message) { relay_to_edge(browser, path->second, message); });
     });
@@ -190,7 +197,8 @@ bool Gateway::handle_dtls_datagram(TimePoint now, const Address& browser, ByteVi
   if (!was_established) {
     connection.handle_timeout(now);
   }
-  return is_valid;
+  statistics_.rejected_datagram_count += is_valid ? 0 : 1;
+  return was_established && has_record && is_valid;
 }
 
 void Gateway::relay_to_edge(const Address& browser, Path& path, ByteView datagram) {

@@ -46,7 +46,8 @@ class Gateway {
 
   /// Open connections outlast their key, since the edge judges the datagrams inside.
   void set_token_keys(std::vector<TokenKey> keys);
-  void handle_browser_datagram(TimePoint now, const Address& browser, ByteView datagram);
+  /// Returns true for an authentic datagram of a connection whose DTLS handshake has ended.
+  bool handle_browser_datagram(TimePoint now, const Address& browser, ByteView datagram);
   void handle_edge_datagram(TimePoint now, const Address& browser, ByteView datagram);
   void handle_timeout(TimePoint now);
 
@@ -60,8 +61,9 @@ class Gateway {
     std::unique_ptr<EdgePath> edge;
   };
 
-  /// Both return false for a malformed or forged datagram.
+  /// Returns false for a forged request.
   bool handle_binding_request(TimePoint now, const Address& browser, const BindingRequest& request);
+  /// Returns what handle_browser_datagram() does.
   bool handle_dtls_datagram(TimePoint now, const Address& browser, ByteView datagram);
   /// Returns null if a limit refuses it.
   Connection* open_connection(TimePoint now, const IceCredentials& credentials);

@@ -8,7 +8,9 @@
 #include <thread>
 
 #include "gateway/gateway.h"
+#include "gateway/relay_time_meter.h"
 #include "runtime/address_text.h"
+#include "runtime/cpu_clock.h"
 #include "runtime/system_random.h"
 
 namespace twinrender {
@@ -98,6 +100,12 @@ class GatewayThread::Implementation final : private GatewayNetwork {
 
   std::mutex mutex;  ///< Guards gateway.
   Gateway gateway;
+  RelayTimeMeter relay_time;
+
+  void set_realtime_priority(int priority) {
+    const sched_param parameters{.sched_priority = priority};
+    pthread_setschedparam(thread_.native_handle(), SCHED_FIFO | SCHED_RESET_ON_FORK, &parameters);
+  }
 
  private:
   void run_loop(const std::stop_token& stop_token) {
@@ -111,6 +119,7 @@ class GatewayThread::Implementation final : private GatewayNetwork {
       if (now >= timer_deadline) {
         timer_deadline = now + Gateway::timer_interval;
         gateway.handle_timeout(now);
+        relay_time.record_cpu_time(read_cpu_clock(CLOCK_THREAD_CPUTIME_ID).value_or(Duration{}));
       }
       socket_->flush();
       timeout_ms = gateway.get_statistics().connection_count > 0 ? Gateway::timer_interval / 1ms : -1;
@@ -128,6 +137,7 @@ class GatewayThread::Implementation final : private GatewayNetwork {
         const auto relay_datagram = [&](const Address& source, MutableByteView datagram) {
           if (source == edge_address_) {
             gateway.handle_edge_datagram(now, path.browser, datagram);
+            relay_time.record_channel_datagram();
           }
         };
         path.socket.receive(relay_datagram, message_count_max);
@@ -138,9 +148,15 @@ class GatewayThread::Implementation final : private GatewayNetwork {
       socket_->wait_for_datagram({});
     }
     if (socket_events != 0) {
-      socket_->receive([&](const Address& source,
-                           MutableByteView datagram) { gateway.handle_browser_datagram(now, source, datagram); },
-                       message_count_max);
+      const auto handle_datagram = [&](const Address& source, MutableByteView datagram) {
+        const TimePoint start_time = Clock::now();
+        if (gateway.handle_browser_datagram(now, source, datagram)) {
+          relay_time.record_channel_datagram();
+        } else {
+          relay_time.record_other_datagram(Clock::now() - start_time);
+        }
+      };
+      socket_->receive(handle_datagram, message_count_max);
     }
   }
 
@@ -174,6 +190,14 @@ GatewayThread::~GatewayThread() = default;
 void GatewayThread::set_token_keys(std::vector<TokenKey> keys) {
   const std::scoped_lock lock(implementation_->mutex);
   implementation_->gateway.set_token_keys(std::move(keys));
+}
+
+void GatewayThread::set_realtime_priority(int priority) {
+  implementation_->set_realtime_priority(priority);
+}
+
+Duration GatewayThread::get_relay_time() const {
+  return implementation_->relay_time.get_relay_time();
 }
 
 GatewayStatistics GatewayThread::get_statistics() const {

@@ -17,6 +17,10 @@ class GatewayThread {
   ~GatewayThread();
 
   void set_token_keys(std::vector<TokenKey> keys);
+  /// Selects SCHED_FIFO, if the system allows that.
+  void set_realtime_priority(int priority);
+  /// Returns the total of a RelayTimeMeter, and never waits for the thread.
+  [[nodiscard]] Duration get_relay_time() const;
   [[nodiscard]] GatewayStatistics get_statistics() const;
 
  private:

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "gateway/gateway_fixture.h"
+#include "gateway/relay_time_meter.h"
 #include "protocol/datagram.h"
 
 namespace twinrender {
@@ -150,6 +151,37 @@ TEST_F(GatewayTest, keeps_a_connection_of_a_deleted_key_and_opens_no_other) {
 }
 
 // Running clients keep their fingerprints through an upgrade of the edges.
+TEST_F(GatewayTest, reports_only_authentic_records_as_datagrams_of_a_channel) {
+  const IceCredentials credentials = issue_ice_credentials(1);
+  const auto browser = connect_browser(1, credentials);
+  // The gateway ignores this record, since no connection has its address.
+  browser->port = 2;
+  browser->dtls.send_record(browser->peer->encode_data(100, Bytes{1, 2}));
+  const Bytes record = browser->sent_datagrams.back();
+  Bytes forged_record = record;
+  forged_record.back() ^= 1U;
+  EXPECT_FALSE(gateway.handle_browser_datagram(now, {.port = 2}, record));
+  EXPECT_FALSE(gateway.handle_browser_datagram(now, {.port = 1}, forged_record));
+  EXPECT_FALSE(gateway.handle_browser_datagram(now, {.port = 1}, encode_binding_request(credentials)));
+  EXPECT_TRUE(gateway.handle_browser_datagram(now, {.port = 1}, record));
+}
+
+TEST(RelayTimeMeter, excludes_handshakes_and_floods) {
+  RelayTimeMeter meter;
+  meter.record_channel_datagram();
+  meter.record_cpu_time(10us);
+  EXPECT_EQ(meter.get_relay_time(), 10us);
+
+  meter.record_channel_datagram();
+  meter.record_other_datagram(900us);
+  meter.record_cpu_time(930us);
+  EXPECT_EQ(meter.get_relay_time(), 20us);
+
+  meter.record_other_datagram({});
+  meter.record_cpu_time(1s);
+  EXPECT_EQ(meter.get_relay_time(), 20us);
+}
+
 TEST(DtlsCertificate, is_a_fixed_function_of_the_token_key) {
   EXPECT_EQ(DtlsCertificate({1, {1}}).compute_fingerprint(),
             "31:F0:01:97:34:46:B0:A1:67:4C:50:63:92:81:81:8D:A2:B1:08:0B:BA:08:7B:BF:A7:03:79:24:77:D4:C1:12");
