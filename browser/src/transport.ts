@@ -7,6 +7,8 @@ const setupTimeoutMs = 3000;
 /** A channel is suspect once this many datagrams have had no reply for this long. */
 const unansweredCountMin = 8;
 const replyTimeoutMs = 750;
+/** An edge ends a channel after this silence, which a suspended page cannot prevent. */
+const edgeIdleTimeoutMs = 15_000;
 const idleTimeoutMs = 30_000;
 /** A recovery's widest search has 64 sites. */
 const linkCountMax = 96;
@@ -29,13 +31,17 @@ class EdgeLink implements ChannelHandlers {
   ) {}
 
   send(datagram: Uint8Array<ArrayBuffer>): void {
-    const nowMs = (this.sendTimeMs = performance.now());
+    const nowMs = performance.now();
+    const mayHaveEnded = nowMs - this.sendTimeMs >= edgeIdleTimeoutMs;
+    this.sendTimeMs = nowMs;
     if (this.#unansweredCount++ === 0) {
       this.#firstUnansweredTimeMs = nowMs;
     }
     if (this.#current?.isOpen) {
       this.#current.send(datagram);
-      if (this.#unansweredCount < unansweredCountMin || nowMs - this.#firstUnansweredTimeMs < replyTimeoutMs) {
+      const isSilent =
+        this.#unansweredCount >= unansweredCountMin && nowMs - this.#firstUnansweredTimeMs >= replyTimeoutMs;
+      if (!isSilent && !mayHaveEnded) {
         return;
       }
     }

@@ -85,10 +85,6 @@ test("plays_the_page_at_the_size_of_a_phone", async (context) => {
 
 test("plays_the_packed_package_outside_the_checkout", async (context) => {
   const browser = await launchBrowser(context);
-  const link = { oneWayDelayMs: 5, lossRatio: 0 };
-  const cluster = new Cluster(context, { sites: [{ eastM: 0, northM: 0 }], link, videoSettings: 'codec = "inter"' });
-  await cluster.start();
-
   const cwd = createDirectory(context);
   const runNpm = (...words: string[]) => execFileSync("npm", [...words, "--silent"], { cwd, encoding: "utf8" }).trim();
   writeFileSync(join(cwd, "package.json"), '{ "type": "module" }');
@@ -122,11 +118,22 @@ test("plays_the_packed_package_outside_the_checkout", async (context) => {
     `<script type="importmap">{"imports": {"twinrender-client": "/node_modules/twinrender-client/dist/src/index.js"}}</script>
     <script type="module" src="main.js"></script><canvas></canvas>`,
   );
-  const { server, url } = await startServer(cluster.backend, 0, cwd);
-  context.after(() => server.close());
-  const page = await openPage(browser, `${url}index.html`);
-  await waitUntil("a frame has the input", async () => (await page.title()) === "applied");
-  await waitForBlueSky(page, "canvas");
+  // The worker decodes one codec, and the core the other.
+  for (const codec of ["h264", "inter"]) {
+    const link = { oneWayDelayMs: 5, lossRatio: 0 };
+    const cluster = new Cluster(context, {
+      sites: [{ eastM: 0, northM: 0 }],
+      link,
+      videoSettings: `codec = "${codec}"`,
+    });
+    await cluster.start();
+    const { server, url } = await startServer(cluster.backend, 0, cwd);
+    context.after(() => server.close());
+    const page = await openPage(browser, `${url}index.html`);
+    await waitUntil("a frame has the input", async () => (await page.title()) === "applied");
+    await waitForBlueSky(page, "canvas");
+    await page.close();
+  }
 });
 
 test("blends_and_reprojects_with_webgl_and_without", async (context) => {

@@ -65,18 +65,26 @@ test("resumes_after_a_radio_outage", async (context) => {
 
 test("resumes_when_a_hidden_tab_returns", async (context) => {
   const fixture = await startFixture(context, { sites: [origin, neighbor], link });
-  const player = await Player.join(fixture, createStationaryRoute(origin));
-  const tab = player.page;
-  await player.waitForFrames(60);
-  await (await tab.browserContext().newPage()).bringToFront();
-  await sleep(3000);
-  assert.equal(await tab.evaluate(() => document.visibilityState), "hidden");
-  // A phone also suspends a hidden page, and the edge then ends the instance.
-  const session = await tab.createCDPSession();
-  await session.send("Page.setWebLifecycleState", { state: "frozen" });
-  await waitUntil("s0 has no instance", async () => (await fixture.cluster.readMetric("edge_instances", 0)) === 0);
-  await session.send("Page.setWebLifecycleState", { state: "active" });
-  const startMs = await player.getTimeMs();
-  await tab.bringToFront();
-  checkRecoveryTime(context, await measureResumption(player, startMs));
+  const { cluster } = fixture;
+  // A phone also suspends a hidden page, which ends its instance, and then its network, which ends its channels.
+  for (const [metric, lossRatio] of [
+    ["edge_instances", link.lossRatio],
+    ["edge_browser_connections", 1],
+  ] as const) {
+    const player = await Player.join(fixture, createStationaryRoute(origin));
+    const tab = player.page;
+    await player.waitForFrames(60);
+    await (await tab.browserContext().newPage()).bringToFront();
+    await sleep(3000);
+    assert.equal(await tab.evaluate(() => document.visibilityState), "hidden");
+    const session = await tab.createCDPSession();
+    await session.send("Page.setWebLifecycleState", { state: "frozen" });
+    cluster.link.conditions = { ...link, lossRatio };
+    await waitUntil(`s0 has ${metric}=0`, async () => (await cluster.readMetric(metric, 0)) === 0);
+    cluster.link.conditions = link;
+    await session.send("Page.setWebLifecycleState", { state: "active" });
+    const startMs = await player.getTimeMs();
+    await tab.bringToFront();
+    checkRecoveryTime(context, await measureResumption(player, startMs));
+  }
 });
