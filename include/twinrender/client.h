@@ -35,6 +35,7 @@ typedef enum twinrender_result {
   TWINRENDER_ERROR_SESSION_CLOSED = -8,
   TWINRENDER_ERROR_SYSTEM = -9,
   TWINRENDER_ERROR_INTERNAL = -10,
+  TWINRENDER_ERROR_INVALID_EYES = -11,
 } twinrender_result;
 
 typedef struct twinrender_site {

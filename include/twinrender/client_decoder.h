@@ -48,6 +48,9 @@ typedef struct twinrender_surface {
   /// blend after a handover.
   float luma_gain;
   float luma_offset;
+  /// Replace those in the lower half of a stereo frame.
+  float right_eye_luma_gain;
+  float right_eye_luma_offset;
 } twinrender_surface;
 
 /// As twinrender_client_connect(), with decoder, which it copies. settings has no decode_frame. Its codec may be null,

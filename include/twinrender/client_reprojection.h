@@ -23,7 +23,7 @@ typedef struct twinrender_reprojection {
   /// Row-major. It maps the display's point (x, y, 1) to (u * w, v * w, w), where (u, v) is the frame's point and w is
   /// positive in front of its camera. All four coordinates run from 0 to 1, from the top left corner.
   float matrix[9];
-  twinrender_pose pose;  ///< Predicted for the refresh, with the field of view that the application has set.
+  twinrender_pose pose;  ///< Predicted for the refresh, with the application's field of view; in stereo, the eye's.
   bool is_covered;       ///< The frame has a point for every point of the display.
 } twinrender_reprojection;
 
@@ -31,7 +31,8 @@ typedef struct twinrender_reprojection {
 /// degrees per second of lead unless twinrender_client_set_view_margin() has set another margin.
 twinrender_result twinrender_client_enable_reprojection(twinrender_client* client, twinrender_projection projection);
 /// Call it at every refresh, after the latest pose and twinrender_client_get_frame() or
-/// twinrender_client_get_surface(), whether or not that has returned a new frame. view_index is 0. Returns
+/// twinrender_client_get_surface(), whether or not that has returned a new frame. view_index is 0, or an eye of
+/// client_stereo.h, whose projection is always a perspective, and whose matrix maps to its half of the frame. Returns
 /// TWINRENDER_EMPTY before the first frame, and TWINRENDER_ERROR_INVALID_ARGUMENT unless reprojection is enabled.
 twinrender_result twinrender_client_get_reprojection(twinrender_client* client, int64_t display_time_ns,
                                                      uint32_t view_index, twinrender_reprojection* reprojection);

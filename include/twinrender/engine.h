@@ -6,7 +6,7 @@
 #define TWINRENDER_ENGINE_H
 
 // NOLINTBEGIN(modernize-use-using, readability-identifier-naming): this is C, with C's naming conventions.
-#include "twinrender/client.h"
+#include "twinrender/client_stereo.h"
 
 #ifdef __cplusplus
 extern "C" {
@@ -61,12 +61,18 @@ typedef struct twinrender_request {
   const twinrender_record* records;  ///< The account's, in ascending key order.
   size_t record_count;
   uint64_t records_hash;  ///< Changes with the records.
+  /// 0, or TWINRENDER_EYE_COUNT in a stereo session. pose is then the head's, and frame and cosmetic_mask have twice
+  /// the height, with the left eye's image above the right eye's.
+  size_t eye_count;
+  twinrender_eye_view eyes[TWINRENDER_EYE_COUNT];
 } twinrender_request;
 
 /// The flags of twinrender_engine_report_ready().
 enum {
   TWINRENDER_ENGINE_WRITES_MASKS = 1,  ///< Without it, twinrender_request::cosmetic_mask is always null.
   TWINRENDER_ENGINE_CAN_RESET = 2,     ///< Without it, each session gets a new process.
+  /// The engine honors twinrender_request::eyes. Without it, its load fails if the game has GameProfile::has_stereo.
+  TWINRENDER_ENGINE_RENDERS_STEREO = 4,
 };
 
 /// Sets *engine to the connection that this process has inherited as descriptors 20 and 21, which its own children then
@@ -74,6 +80,7 @@ enum {
 twinrender_result twinrender_engine_connect(twinrender_engine** engine);
 /// engine may be null.
 void twinrender_engine_destroy(twinrender_engine* engine);
+/// Returns the format of a mono frame, which is also that of one eye.
 twinrender_frame_format twinrender_engine_get_frame_format(const twinrender_engine* engine);
 
 // The next three return TWINRENDER_ERROR_SESSION_CLOSED once the edge has ended the connection. The engine then exits.

@@ -161,6 +161,8 @@ struct GameProfile {
   /// The renderers honor Scene::is_second_rendering, which keeps poses fresh on a bad link. It is off by default, since
   /// their ticks then no longer only rise. See docs/renderers.md and journal/second-rendering.md.
   bool has_second_rendering = false;
+  /// The renderers honor Scene::eyes. Without it, an edge refuses stereo sessions. See docs/stereo.md.
+  bool has_stereo = false;
 };
 
 /// Everything that the service needs from a game. All functions are thread-safe.
@@ -195,6 +197,11 @@ class Game {
   /// Optional. Returns this game with frames of frame_scale times its default width and height, or null if they have
   /// one size. Throws std::invalid_argument if frame_scale is out of range.
   [[nodiscard]] virtual std::unique_ptr<Game> create_scaled_game(std::uint32_t /*frame_scale*/) const {
+    return nullptr;
+  }
+  /// Optional. Returns a codec for frames of get_stereo_format(), or null if the codec of codecs.h with that name
+  /// applies. An empty name stands for GameProfile::default_codec_name.
+  [[nodiscard]] virtual std::unique_ptr<StreamCodec> create_stereo_codec(const std::string& /*name*/) const {
     return nullptr;
   }
 };

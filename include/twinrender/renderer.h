@@ -2,11 +2,13 @@
 #pragma once
 
 #include <chrono>
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "twinrender/cue.h"
 #include "twinrender/entity.h"
+#include "twinrender/stereo.h"
 #include "twinrender/stream_codec.h"
 
 namespace twinrender {
@@ -39,6 +41,14 @@ struct Scene {
   /// Only with GameProfile::has_second_rendering: an earlier frame has had this tick and state, with an older pose, and
   /// frames of later ticks may have followed. Render it without changing anything that those frames depend on.
   bool is_second_rendering = false;
+  /// Only with GameProfile::has_stereo: the cameras of a stereo session, in each of its scenes. pose is then the
+  /// head's, and the frame and the cosmetic mask have get_stereo_format().
+  std::optional<EyeViews> eyes{};
+
+  /// Returns the format of this scene's frame. view_format is GameProfile::frame_format.
+  [[nodiscard]] constexpr FrameFormat get_frame_format(const FrameFormat& view_format) const {
+    return eyes ? get_stereo_format(view_format) : view_format;
+  }
 };
 
 /// One session's renderer. It may keep temporal state, such as exposure, that converges when two renderers get the

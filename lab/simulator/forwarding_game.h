@@ -26,6 +26,9 @@ class ForwardingGame : public Game {
   [[nodiscard]] std::unique_ptr<StreamCodec> create_stream_codec(const std::string& name) const override {
     return game_.create_stream_codec(name);
   }
+  [[nodiscard]] std::unique_ptr<StreamCodec> create_stereo_codec(const std::string& name) const override {
+    return game_.create_stereo_codec(name);
+  }
   [[nodiscard]] Bytes encode_move(WorldPosition position, WorldVelocity velocity) const override {
     return game_.encode_move(position, velocity);
   }

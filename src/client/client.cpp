@@ -21,9 +21,19 @@ constexpr std::size_t rollback_report_site_count = server_sample_size * server_s
 class Client::Implementation {
  public:
   Implementation(ClientSettings settings, StreamCodec& codec, DatagramSender& sender, RandomSource& random)
-      : own_decoders(codec), context(std::move(settings), *own_decoders, sender, random) {}
+      : own_decoders(codec), context(std::move(settings), *own_decoders, sender, random) {
+    apply_eyes();
+  }
   Implementation(ClientSettings settings, DecoderFactory& decoders, DatagramSender& sender, RandomSource& random)
-      : context(std::move(settings), decoders, sender, random) {}
+      : context(std::move(settings), decoders, sender, random) {
+    apply_eyes();
+  }
+
+  void apply_eyes() {
+    if (context.settings.eyes) {
+      requester.get_poses().fix_field_of_view(context.settings.eyes->get_head_field_of_view());
+    }
+  }
 
   bool handle_datagram(TimePoint now, MutableByteView datagram) {
     const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
@@ -181,6 +191,19 @@ bool Client::set_decoder_count_max(int count) {
   return true;
 }
 
+bool Client::set_eyes(const Eyes& eyes) {
+  if (implementation_->context.selector.has_position()) {
+    return false;
+  }
+  implementation_->context.settings.eyes = eyes;
+  implementation_->apply_eyes();
+  return true;
+}
+
+FrameViews Client::get_views() const {
+  return implementation_->context.settings.get_views();
+}
+
 bool Client::set_credentials(const SessionCredentials& credentials) {
   const SessionCredentials& current = implementation_->context.settings.credentials;
   if (credentials.token.session_id != current.token.session_id ||
@@ -287,14 +310,19 @@ bool Client::is_reprojection_enabled() const {
   return implementation_->projection.has_value();
 }
 
-std::optional<Reprojection> Client::get_reprojection(TimePoint now, TimePoint display_time) const {
+std::optional<Reprojection> Client::get_reprojection(TimePoint now, TimePoint display_time,
+                                                     std::size_t view_index) const {
   Implementation& client = *implementation_;
   const std::optional<ViewPose>& rendered_pose = client.presenter.get_displayed_pose();
   if (!client.projection || !rendered_pose) {
     return std::nullopt;
   }
-  return compute_reprojection(*client.projection, client.context.settings.frame_format, *rendered_pose,
-                              client.requester.get_poses().predict_pose(now, display_time));
+  const ClientSettings& settings = client.context.settings;
+  const ViewPose displayed_pose = client.requester.get_poses().predict_pose(now, display_time);
+  return settings.eyes
+             ? compute_reprojection(settings.eyes->compute_views(*rendered_pose)[view_index],
+                                    settings.eyes->compute_views(displayed_pose)[view_index])
+             : compute_reprojection(*client.projection, settings.frame_format, *rendered_pose, displayed_pose);
 }
 
 void Client::set_gate_thresholds(const SimilarityThresholds& lossless, const SignatureThresholds& lossy) {

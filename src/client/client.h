@@ -40,6 +40,9 @@ class Client {
   void set_latency_budget(Duration latency_budget);
   /// See DecoderFactory. Returns false after the first set_position(), since decoders may then exist.
   bool set_decoder_count_max(int count);
+  /// See ClientSettings::eyes. Returns false after the first set_position().
+  bool set_eyes(const Eyes& eyes);
+  [[nodiscard]] FrameViews get_views() const;
   /// Replaces credentials that are about to expire. Returns false if they name another session.
   bool set_credentials(const SessionCredentials& credentials);
 
@@ -63,8 +66,9 @@ class Client {
   void enable_reprojection(ViewProjection projection);
   [[nodiscard]] bool is_reprojection_enabled() const;
   /// Returns how to display the last frame of get_frame() at display_time. Returns nothing before the first frame, and
-  /// unless is_reprojection_enabled().
-  [[nodiscard]] std::optional<Reprojection> get_reprojection(TimePoint now, TimePoint display_time) const;
+  /// unless is_reprojection_enabled(). view_index is below the count of get_views().
+  [[nodiscard]] std::optional<Reprojection> get_reprojection(TimePoint now, TimePoint display_time,
+                                                             std::size_t view_index = 0) const;
 
   /// Decoding and the similarity gate's comparisons are the video work. handle_datagram() and get_frame() do it before
   /// they return, unless this has been called. The host then calls run_video_work() whenever has_video_work().

@@ -23,6 +23,8 @@ OutageReason convert_refusal(AttemptReason reason) {
       return OutageReason::logic_outage;
     case AttemptReason::incompatible:
       return OutageReason::wrong_compatibility_id;
+    case AttemptReason::stereo_unsupported:
+      return OutageReason::stereo_unsupported;
     case AttemptReason::token_expired:
       return OutageReason::token_expired;
     default:
@@ -55,7 +57,7 @@ void OutageReporter::record_reply(TimePoint now, const OpenedReply& opened) {
     record_evidence(time, convert_refusal(*status.unavailability));
   } else if (refusal != nullptr && refusal->reason != AttemptReason::stale_request) {
     // Only a request shows this, and the next one waits for retry_delay.
-    const Duration delay = refusal->reason == AttemptReason::incompatible ? refusal->retry_delay : Duration{};
+    const Duration delay = is_incompatibility(refusal->reason) ? refusal->retry_delay : Duration{};
     record_evidence(time + std::clamp(delay, Duration{}, penalty_max), convert_refusal(refusal->reason));
   } else if (!reply.attach && (context_.is_session_open ? status.recovery_spare_count : status.join_spare_count) == 0) {
     record_evidence(time, OutageReason::no_capacity);

@@ -110,7 +110,9 @@ struct EdgeStatus {
   }
   /// The share in use of the instances or of the CPU, whichever is higher.
   [[nodiscard]] double get_load() const {
-    return std::max(static_cast<double>(statistics.instance_count) / std::max(statistics.capacity, 1U), utilization);
+    return std::max(static_cast<double>(statistics.instance_count + statistics.stereo_instance_count) /
+                        std::max(statistics.capacity, 1U),
+                    utilization);
   }
   [[nodiscard]] std::string_view get_state_name() const {
     return statistics.is_draining ? "draining" : (is_ready() ? "ready" : "not ready");

@@ -133,7 +133,7 @@ TWINRENDER_DEFINE_JSON(LogicStatus, id, cluster_name, role, is_ready, cpu_second
 TWINRENDER_DEFINE_JSON(FeedStatistics, received_byte_count, snapshot_count, failover_count, malformed_message_count)
 TWINRENDER_DEFINE_JSON(ContentVersions, min, max)
 TWINRENDER_DEFINE_JSON(EdgeStatistics, state_tick, feed_lag, content_version, content_versions, is_ready, is_draining,
-                       are_migrations_paused, instance_count, twin_count, incoming_overlap_count,
+                       are_migrations_paused, instance_count, stereo_instance_count, twin_count, incoming_overlap_count,
                        outgoing_overlap_count, stalled_session_count, capacity, capacity_limit, limited_instance_count,
                        blocked_worker_count, slow_cause, slow_score, slow_period_count, rendered_frame_count,
                        predicted_frame_count, second_frame_count, retransmitted_frame_count, sent_byte_count,

@@ -15,6 +15,7 @@ struct EdgeStatistics {
   bool is_draining = false;
   bool are_migrations_paused = false;
   std::uint32_t instance_count = 0;          ///< Served sessions, twins and reservations.
+  std::uint32_t stereo_instance_count = 0;   ///< Those of them that take twice the capacity.
   std::uint32_t twin_count = 0;              ///< Instances that no client displays yet.
   std::uint32_t incoming_overlap_count = 0;  ///< Handovers in progress to this site.
   std::uint32_t outgoing_overlap_count = 0;  ///< Handovers in progress from this site.

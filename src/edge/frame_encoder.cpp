@@ -3,12 +3,12 @@
 #include "imaging/transition.h"
 #include "protocol/errors.h"
 #include "protocol/pixel_checksum.h"
-#include "video/frame_signature.h"
+#include "video/view_signatures.h"
 
 namespace twinrender {
 
 void FrameEncoder::handle_update(const StreamUpdate& update) {
-  const std::uint32_t bitrate_max = context_.bitrate_max_kbit_per_s;
+  const std::uint32_t bitrate_max = view_count_ * context_.bitrate_max_kbit_per_s;
   control_ = {update.bitrate_kbit_per_s == 0 ? bitrate_max : std::min(update.bitrate_kbit_per_s, bitrate_max),
               update.unacknowledged_tick_count_max};
   should_send_checksum_ = update.should_send_checksum;
@@ -36,23 +36,23 @@ void FrameEncoder::handle_second_request(const SecondRequest& request, const Fra
 FrameNeeds FrameEncoder::get_frame_needs(Tick tick) const {
   const bool is_compared = has_signature(tick, signature_percent_) ||
                            (needs_blend_masks_ && tick <= signed_tick_ + transition_tick_count_max);
-  return {.has_pixels = is_compared || should_send_checksum_ || !context_.codec->can_encode_surfaces(),
+  return {.has_pixels = is_compared || should_send_checksum_ || !get_codec().can_encode_surfaces(),
           .is_compared = is_compared};
 }
 
 MutableByteView FrameEncoder::encode_payload(TimePoint now, FrameHeader header, const RenderedFrame& frame,
                                              StatusSource get_status) {
-  const bool is_lossless = context_.codec->is_lossless();
+  const bool is_lossless = get_codec().is_lossless();
   if (is_lossless && should_send_checksum_ && !frame.pixels.empty()) {
     header.pixel_checksum = compute_pixel_checksum(frame.pixels);
   }
   Bytes signature;
   if (frame.is_compared) {
     const FrameFormat& format = context_.game.get_profile().frame_format;
-    const CosmeticMask mask = CosmeticMask::create_from_pixels(format, frame.cosmetic_mask);
     const bool is_signed = (!is_lossless || has_client_surfaces_) && has_signature(header.tick, signature_percent_);
-    signature = is_signed ? compute_signature(format, frame.pixels, mask) : encode_mask_signature(mask);
-    needs_blend_masks_ = mask.is_supplied() && !is_lossless && !has_client_surfaces_;
+    signature = compute_view_signatures({view_count_ == 1 ? format : get_stereo_format(format), view_count_},
+                                        frame.pixels, frame.cosmetic_mask, is_signed);
+    needs_blend_masks_ = !frame.cosmetic_mask.empty() && !is_lossless && !has_client_surfaces_;
   }
   // A blackout drops updates and frames alike, and waiting for the client to report the loss would take a round trip.
   // On a clean link, one absent update is more likely late, and an older reference enlarges the frame.
@@ -64,9 +64,8 @@ MutableByteView FrameEncoder::encode_payload(TimePoint now, FrameHeader header, 
   // The prefix names the references, so it is written after the image, and ends where that starts.
   const std::size_t prefix_size_max = get_frame_prefix_size_max(signature.size());
   const MutableByteView buffer = context_.payload;
-  const EncodedFrame encoded =
-      encoder_->encode({header.tick, header.pose.pose, frame.pixels, control, frame.surface},
-                       buffer.subspan(prefix_size_max, context_.codec->get_encoded_size_max()));
+  const EncodedFrame encoded = encoder_->encode({header.tick, header.pose.pose, frame.pixels, control, frame.surface},
+                                                buffer.subspan(prefix_size_max, get_codec().get_encoded_size_max()));
   header.previous_tick = encoded.link.previous_tick;
   header.reference_tick = encoded.link.reference_tick;
   header.slot_index = encoded.link.slot_index;

@@ -16,7 +16,8 @@ using StatusSource = absl::FunctionRef<StreamStatus()>;
 /// Turns one instance's rendered frames into payloads, as its client's updates direct.
 class FrameEncoder {
  public:
-  explicit FrameEncoder(WorkerContext& context) : context_(context), encoder_(context.codec->create_encoder()) {}
+  explicit FrameEncoder(WorkerContext& context, std::uint32_t view_count = 1)
+      : context_(context), view_count_(view_count), encoder_(get_codec().create_encoder()) {}
 
   void prefetch_encoder() const { prefetch_object(*encoder_); }
   void prefetch_reference() const { encoder_->prefetch(); }
@@ -36,7 +37,10 @@ class FrameEncoder {
                                                StatusSource get_status);
 
  private:
+  [[nodiscard]] StreamCodec& get_codec() const { return view_count_ == 1 ? *context_.codec : *context_.stereo_codec; }
+
   WorkerContext& context_;
+  std::uint32_t view_count_;
   std::unique_ptr<StreamEncoder> encoder_;
   EncoderControl control_;
   Tick requested_tick_ = 0;

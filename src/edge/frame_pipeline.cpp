@@ -22,7 +22,7 @@ constexpr Duration lateness_memory = 250ms;
 
 FramePipeline::FramePipeline(InstanceRecord& record, WorkerContext& context) : context_(context), record_(record) {
   run_game_code(context_, record_, [&] {
-    encoder_.emplace(context);
+    encoder_.emplace(context, record.get_view_count());
     renderer_.emplace(record, context);
   });
 }
@@ -72,8 +72,8 @@ TickOutcome FramePipeline::run_tick(TimePoint now, Duration wait_time) {
   const PendingFrame pending = schedule_.get_pending_frame();
   if (wait_time > wait_time_max && !record_.is_on_trial) {
     context_.lateness_end_time = now + lateness_memory;
-    context_.counters.missed_ticks.add(std::max(pending.tick, first_tick) - first_tick +
-                                       (schedule_.is_too_late(now) ? 1 : 0));
+    context_.counters.missed_ticks.add(record_.get_view_count() * (std::max(pending.tick, first_tick) - first_tick +
+                                                                   (schedule_.is_too_late(now) ? 1 : 0)));
   }
   if (!pending.is_due(now, context_.view->get_state_tick(), context_.poll_interval)) {
     return TickOutcome::omitted;
@@ -168,13 +168,14 @@ std::optional<CompletedFrame> FramePipeline::take_completed_frame(TimePoint now)
 }
 
 MutableByteView FramePipeline::encode_payload(TimePoint now, const CompletedFrame& frame, StatusSource get_status) {
-  context_.counters.rendered_frames.add(1);
+  const std::uint32_t view_count = record_.get_view_count();
+  context_.counters.rendered_frames.add(view_count);
   if (frame.header.is_second_rendering) {
-    context_.counters.second_frames.add(1);
+    context_.counters.second_frames.add(view_count);
     return second_rendering_.get_encoder().encode_payload(now, frame.header, frame.image, get_status);
   }
   const MutableByteView payload = encoder_->encode_payload(now, frame.header, frame.image, get_status);
-  context_.counters.predicted_frames.add(frame.header.state_tick < frame.header.tick ? 1 : 0);
+  context_.counters.predicted_frames.add(frame.header.state_tick < frame.header.tick ? view_count : 0);
   return payload;
 }
 

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "edge/replica/world_version.h"
+#include "imaging/eyes.h"
 #include "protocol/stream_messages.h"
 
 namespace twinrender {
@@ -24,7 +25,8 @@ struct InstanceRecord {
   SecretKey session_key{};
   std::uint32_t token_key_id = 0;
   Address address;
-  TimePoint admission_time;  ///< Starts the first lease.
+  TimePoint admission_time;          ///< Starts the first lease.
+  std::unique_ptr<const Eyes> eyes;  ///< Null for a mono session.
   bool is_recovery = false;
 
   std::atomic<InstanceState> state = InstanceState::reserved;
@@ -89,6 +91,8 @@ struct InstanceRecord {
     return session != nullptr && session->has_instance(incarnation_id, identity.epoch) ? session : nullptr;
   }
 
+  /// Capacity and work count in views.
+  [[nodiscard]] std::uint32_t get_view_count() const { return count_views(eyes); }
   [[nodiscard]] bool has_ended() const { return state == InstanceState::ended; }
   [[nodiscard]] bool is_displayed() const { return role >= StreamRole::displayed; }
 };

@@ -249,7 +249,7 @@ void InstanceTable::set_departure_count(std::size_t count, std::vector<std::size
     std::size_t& worker_departure_count = worker_counts[entry->record->identity.worker_index];
     std::size_t& remaining_count = worker_departure_count > 0 ? worker_departure_count : count;
     store_if_changed(entry->record->should_leave, remaining_count > 0);
-    remaining_count -= remaining_count > 0 ? 1 : 0;
+    remaining_count -= std::min<std::size_t>(remaining_count, entry->record->get_view_count());
   }
 }
 
@@ -281,11 +281,14 @@ std::size_t InstanceTable::limit_frame_rates(const FrameRateLimit& limit,
   std::ranges::stable_sort(candidates, std::greater{}, &Entry::admission_time);
   std::vector<std::size_t> newer_counts(worker_limits.size());
   std::size_t limited_count = 0;
-  for (std::size_t index = 0; index < candidates.size(); ++index) {
-    InstanceRecord& record = *candidates[index]->record;
+  std::size_t newer_count = 0;
+  for (const Entry* entry : candidates) {
+    InstanceRecord& record = *entry->record;
     const std::size_t worker_index = record.identity.worker_index;
-    const std::uint8_t frame_rate =
-        std::min(limit.get_frame_rate(index), worker_limits[worker_index].get_frame_rate(newer_counts[worker_index]++));
+    const std::uint8_t frame_rate = std::min(limit.get_frame_rate(newer_count),
+                                             worker_limits[worker_index].get_frame_rate(newer_counts[worker_index]));
+    newer_count += record.get_view_count();
+    newer_counts[worker_index] += record.get_view_count();
     store_if_changed(record.frame_rate_max, frame_rate);
     limited_count += frame_rate < ticks_per_second ? 1 : 0;
   }
@@ -317,6 +320,7 @@ InstanceCounts InstanceTable::count_by_role() const {
     counts.twin_count += role < StreamRole::displayed ? 1 : 0;
     counts.incoming_overlap_count += role == StreamRole::twin ? 1 : 0;
     counts.outgoing_overlap_count += role == StreamRole::handing_over ? 1 : 0;
+    counts.stereo_instance_count += entry.record->eyes ? 1 : 0;
     counts.stalled_session_count += role >= StreamRole::displayed && entry.record->is_stalled ? 1 : 0;
   }
   return counts;

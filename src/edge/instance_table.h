@@ -15,6 +15,7 @@ struct InstanceCounts {
   std::uint32_t incoming_overlap_count = 0;
   std::uint32_t outgoing_overlap_count = 0;
   std::uint32_t stalled_session_count = 0;
+  std::uint32_t stereo_instance_count = 0;
 };
 
 /// What the table holds of one session, relative to one incarnation.
@@ -66,6 +67,7 @@ class InstanceTable {
   /// the instances of worker i. Returns the number of limited instances.
   std::size_t limit_frame_rates(const FrameRateLimit& limit, std::span<const FrameRateLimit> worker_limits);
 
+  /// Counts a stereo instance twice, as do the counts that set_departure_count() and limit_frame_rates() take.
   [[nodiscard]] std::size_t get_size() const { return reservation_pool_.get_reservation_count(); }
   [[nodiscard]] TimePoint get_state_time() const { return state_time_; }
   [[nodiscard]] ReservationPool& get_reservation_pool() { return reservation_pool_; }

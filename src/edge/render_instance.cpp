@@ -228,7 +228,7 @@ StreamStatus RenderInstance::create_status(TimePoint now) {
                       .pressure = view.pressure,
                       .has_pose_history = has_pose_history_,
                       .should_leave = record_->should_leave,
-                      .bitrate_max_kbit_per_s = context_.bitrate_max_kbit_per_s,
+                      .bitrate_max_kbit_per_s = get_view_count() * context_.bitrate_max_kbit_per_s,
                       .is_edge_late = context_.is_late(now),
                       .should_evacuate = record_->should_evacuate || (record_->should_leave && view.is_slow),
                       .frame_rate_max = record_->frame_rate_max,

@@ -36,6 +36,7 @@ class RenderInstance {
   /// that has to be repeated.
   bool check_end(TimePoint now);
 
+  [[nodiscard]] std::uint32_t get_view_count() const { return record_->get_view_count(); }
   [[nodiscard]] const StreamIdentity& get_identity() const { return record_->identity; }
 
  private:

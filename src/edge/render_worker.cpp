@@ -3,8 +3,8 @@
 #include "protocol/erasure_code.h"
 #include "protocol/errors.h"
 #include "protocol/prefetch.h"
-#include "video/frame_signature.h"
 #include "video/stream_codecs.h"
+#include "video/view_signatures.h"
 
 namespace twinrender {
 namespace {
@@ -20,6 +20,17 @@ void prefetch_instances(std::span<const RenderInstance* const> instances) {
     prefetch_object(*instance);
   }
   std::ranges::for_each(instances, &RenderInstance::prefetch_record);
+}
+
+void reserve_frame_buffers(const FrameViews& views, const StreamCodec& codec, WorkerContext& context) {
+  const std::size_t payload_size_max =
+      get_frame_prefix_size_max(get_signature_size_max(views)) + codec.get_encoded_size_max();
+  if (payload_size_max > frame_payload_size_max) {
+    throw InputError(fmt::format("the codec's frames take up to {} bytes, but the transport carries at most {}",
+                                 payload_size_max, frame_payload_size_max));
+  }
+  context.pixels.resize(std::max(context.pixels.size(), views.frame_format.get_frame_size()));
+  context.payload.resize(std::max(context.payload.size(), payload_size_max + data_shard_count_max));
 }
 
 }  // namespace
@@ -39,16 +50,13 @@ RenderWorker::RenderWorker(const EdgeSettings& settings, const Game& game, const
                .view = exchange.get_view()},
       // Admission bounds the number of records.
       new_records_(std::numeric_limits<std::size_t>::max()) {
-  const std::size_t payload_size_max =
-      get_frame_prefix_size_max(get_signature_size_max(game.get_profile().frame_format)) +
-      context_.codec->get_encoded_size_max();
-  if (payload_size_max > frame_payload_size_max) {
-    throw InputError(fmt::format("the codec's frames take up to {} bytes, but the transport carries at most {}",
-                                 payload_size_max, frame_payload_size_max));
+  const FrameFormat& format = game.get_profile().frame_format;
+  reserve_frame_buffers({format}, *context_.codec, context_);
+  if (game.get_profile().has_stereo) {
+    context_.stereo_codec = create_stereo_game_codec(game, settings.codec_name);
+    reserve_frame_buffers({get_stereo_format(format), eye_count}, *context_.stereo_codec, context_);
   }
   context_.bitrate_max_kbit_per_s = context_.codec->is_lossless() ? 0 : settings.bitrate_kbit_per_s;
-  context_.pixels.resize(game.get_profile().frame_format.get_frame_size());
-  context_.payload.resize(payload_size_max + data_shard_count_max);
 }
 
 void RenderWorker::load_site_updates(TimePoint now) {
@@ -146,6 +154,7 @@ std::size_t RenderWorker::run_due_frames(TimePoint now, std::span<const DueFrame
     }
     const std::size_t index = frames[position].index;
     const bool has_output = instances_[index]->run_tick(now, queue_.get_wait_time(now, index));
+    context_.counters.run_ticks.add(instances_[index]->get_view_count());
     queue_.finish_frame(now, index, instances_[index]->get_pending_frame(), has_output);
   }
   return batch.size();
@@ -165,6 +174,7 @@ std::size_t RenderWorker::run_second_renderings(TimePoint now, std::size_t count
     if (entry != indexes_.end() &&
         instances_[entry->second]->run_second_rendering(now, has_capacity() && count < limits.frame_count_max)) {
       second_budget_.record_frame();
+      context_.counters.run_ticks.add(instances_[entry->second]->get_view_count());
       ++count;
     }
   }
@@ -234,7 +244,6 @@ std::size_t RenderWorker::poll(TimePoint now, std::size_t frame_count_max, Rende
   }
   queue_.send_keepalives(now, [&](std::size_t index) { instances_[index]->send_status(now); });
   frame_count += run_second_renderings(now, frame_count_max - frame_count, limits);
-  context_.counters.run_ticks.add(frame_count);
   return frame_count;
 }
 

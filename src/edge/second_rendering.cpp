@@ -11,7 +11,7 @@ void SecondRendering::handle_request(TimePoint now, const SecondRequest& request
     return;
   }
   if (!encoder_) {
-    encoder_ = std::make_unique<FrameEncoder>(context_);
+    encoder_ = std::make_unique<FrameEncoder>(context_, record_.get_view_count());
   }
   encoder_->handle_second_request(request, first_encoder);
   request_ = request;

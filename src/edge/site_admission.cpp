@@ -94,8 +94,9 @@ std::variant<Admission, Refusal> SiteAdmission::decide_attach(TimePoint now, con
   const InstanceRecord* record = site_.table.find(session_id, request.epoch);
   if (record == nullptr || record->incarnation_id != request.incarnation_id) {
     const std::optional<Refusal> refusal = find_refusal(now, session_id, request);
-    std::optional<Reservation> reservation =
-        refusal ? std::nullopt : policy_.try_reserve(now, request.kind, request.source_pressure, is_overflow_join);
+    std::optional<Reservation> reservation = refusal ? std::nullopt
+                                                     : policy_.try_reserve(now, request.kind, request.source_pressure,
+                                                                           is_overflow_join, count_views(request.eyes));
     if (!reservation) {
       ++refused_count_;
       if (!refusal && request.kind == AttemptKind::handover) {
@@ -134,10 +135,13 @@ std::optional<Refusal> SiteAdmission::find_refusal(TimePoint now, SessionId sess
   const std::uint64_t id_min =
       profile.compatibility_id_min != 0 ? profile.compatibility_id_min : profile.compatibility_id;
   if (request.compatibility_id < id_min || request.compatibility_id > profile.compatibility_id ||
-      request.kind > AttemptKind::join ||
+      request.kind > AttemptKind::join || (request.eyes && !request.eyes->are_valid()) ||
       (request.join_payload ? request.join_payload->size() > input_payload_size_max
                             : request.replaced_incarnation_id.has_value())) {
     return Refusal{AttemptReason::incompatible, refusal_retry_delay};
+  }
+  if (request.eyes && !profile.has_stereo) {
+    return Refusal{AttemptReason::stereo_unsupported, refusal_retry_delay};
   }
   const SessionInstances instances = site_.table.get_session_instances(session_id, request.incarnation_id);
   if (instances.is_closing) {
@@ -201,6 +205,7 @@ const InstanceRecord* SiteAdmission::start_instance(TimePoint now, const Session
   record->token_key_id = credentials.token.key_id;
   record->address = address;
   record->admission_time = now;
+  record->eyes = request.eyes ? std::make_unique<Eyes>(*request.eyes) : nullptr;
   record->is_on_trial = is_trial_running_;
   controller_.extend_trial(now);
   record->is_recovery = request.kind == AttemptKind::recovery;
@@ -211,7 +216,7 @@ const InstanceRecord* SiteAdmission::start_instance(TimePoint now, const Session
   site_.workers.get_worker(worker_index).add_instance(record);
   site_.table.insert_instance(now, record, std::move(reservation), std::move(attach));
   ++admitted_count_;
-  ++recent_arrival_count_;
+  recent_arrival_count_ += record->get_view_count();
   peak_instance_count_ = std::max(peak_instance_count_, site_.table.get_size());
   return record.get();
 }

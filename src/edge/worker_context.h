@@ -78,6 +78,7 @@ class Counter {
   std::atomic<std::uint64_t> value_ = 0;
 };
 
+/// A frame or a tick of a stereo instance counts twice, except in retransmitted_frames.
 struct WorkerCounters {
   Counter busy_ns;
   Counter rendered_frames;
@@ -120,7 +121,8 @@ struct WorkerContext {
   WorkerExchange& exchange;
   EdgeHost* host = nullptr;
   std::unique_ptr<StreamCodec> codec;
-  /// 0 for a lossless codec.
+  std::unique_ptr<StreamCodec> stereo_codec;  ///< Null without GameProfile::has_stereo.
+  /// For each view. 0 for a lossless codec.
   std::uint32_t bitrate_max_kbit_per_s = 0;
   std::shared_ptr<const EdgeView> view;
   WorkerCounters counters;
@@ -143,7 +145,7 @@ struct WorkerContext {
 
   /// Scratch buffers, so that a frame allocates nothing.
   std::vector<const Entity*> entities;
-  AlignedBytes pixels;
+  AlignedBytes pixels;  ///< Has room for the largest frame.
   Bytes cosmetic_mask;
   /// The frame in the two buffers above, until its instance takes it in the same tick.
   std::optional<CompletedFrame> inline_frame;

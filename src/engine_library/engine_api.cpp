@@ -74,7 +74,9 @@ twinrender_request convert_request(const twinrender_engine& engine, const Engine
       .records =
           reinterpret_cast<const twinrender_record*>(engine.memory + header.get_records_offset(message.slot_index)),
       .record_count = message.record_count,
-      .records_hash = message.records_hash};
+      .records_hash = message.records_hash,
+      .eye_count = message.eye_count,
+      .eyes = {message.eyes[0], message.eyes[1]}};
 }
 
 }  // namespace

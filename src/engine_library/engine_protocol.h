@@ -13,7 +13,7 @@ namespace twinrender {
 inline constexpr int engine_socket_descriptor = 20;
 inline constexpr int engine_memory_descriptor = 21;
 /// "TWINENG" and a version, which changes with anything in this file.
-inline constexpr std::uint64_t engine_protocol_id = 0x5457'494E'454E'4701;
+inline constexpr std::uint64_t engine_protocol_id = 0x5457'494E'454E'4702;
 /// Bounds the incomplete requests.
 inline constexpr std::size_t engine_scene_slot_count = 8;
 /// The request type of a liveness check, which the library completes itself. No other request is incomplete then.
@@ -26,6 +26,7 @@ struct EngineMemoryHeader {
   std::uint64_t protocol_id = engine_protocol_id;
   FrameFormat format;
   std::uint32_t entity_count_max = 0;
+  std::uint64_t view_count_max = 1;    ///< Each frame buffer has room for this many images of format.
   std::uint64_t memory_bytes_max = 0;  ///< See EngineProcessSettings.
 
   [[nodiscard]] static constexpr std::size_t align_offset(std::size_t offset) { return (offset + 63) / 64 * 64; }
@@ -39,10 +40,10 @@ struct EngineMemoryHeader {
   }
   [[nodiscard]] constexpr std::size_t get_frame_offset(std::size_t buffer_index) const {
     return align_offset(get_records_offset(engine_scene_slot_count)) +
-           buffer_index * align_offset(format.get_frame_size() + format.get_luma_size());
+           buffer_index * align_offset(view_count_max * (format.get_frame_size() + format.get_luma_size()));
   }
   [[nodiscard]] constexpr std::size_t get_mask_offset(std::size_t buffer_index) const {
-    return get_frame_offset(buffer_index) + format.get_frame_size();
+    return get_frame_offset(buffer_index) + view_count_max * format.get_frame_size();
   }
   [[nodiscard]] constexpr std::size_t get_memory_size() const { return get_frame_offset(frames_in_flight_max); }
 };
@@ -61,6 +62,8 @@ struct EngineRequest {
   std::uint16_t buffer_index = 0;
   std::uint16_t has_mask = 0;
   std::uint64_t content_version = 0;
+  std::uint32_t eye_count = 0;
+  std::array<twinrender_eye_view, TWINRENDER_EYE_COUNT> eyes{};
 };
 static_assert(std::has_unique_object_representations_v<EngineRequest>);
 

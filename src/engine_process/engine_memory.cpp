@@ -28,6 +28,7 @@ twinrender_entity convert_entity(const Entity& entity) {
 EngineMemory::EngineMemory(const GameProfile& profile, std::uint64_t memory_bytes_max)
     : header_{.format = profile.frame_format,
               .entity_count_max = profile.visible_entity_count_max,
+              .view_count_max = profile.has_stereo ? eye_count : 1,
               .memory_bytes_max = memory_bytes_max},
       descriptor_(
           check_system_call(memfd_create("twinrender-engine", MFD_CLOEXEC | MFD_ALLOW_SEALING), "memfd_create")) {
@@ -61,11 +62,13 @@ void EngineMemory::write_scene(std::size_t slot_index, const Scene& scene) {
 }
 
 MutableByteView EngineMemory::get_frame(std::size_t buffer_index) const {
-  return memory_.subspan(header_.get_frame_offset(buffer_index), header_.format.get_frame_size());
+  return memory_.subspan(header_.get_frame_offset(buffer_index),
+                         header_.view_count_max * header_.format.get_frame_size());
 }
 
 MutableByteView EngineMemory::get_mask(std::size_t buffer_index) const {
-  return memory_.subspan(header_.get_mask_offset(buffer_index), header_.format.get_luma_size());
+  return memory_.subspan(header_.get_mask_offset(buffer_index),
+                         header_.view_count_max * header_.format.get_luma_size());
 }
 
 void EngineMemory::clear_buffers() {

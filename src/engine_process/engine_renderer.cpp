@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <bit>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -65,9 +66,14 @@ class EngineRenderer final : public AsyncRenderer {
     shutdown(sockets_.edge_end.get_value(), SHUT_RDWR);
   }
 
-  void wait_until_ready() {
+  void wait_until_ready(const GameProfile& profile) {
     std::unique_lock lock(mutex_);
     wait_for_engine(lock, [&] { return flags_.has_value(); });
+    if (profile.has_stereo && !has_flag(TWINRENDER_ENGINE_RENDERS_STEREO)) {
+      throw std::runtime_error(fmt::format(
+          "the game has GameProfile::has_stereo, but the engine {} has not reported TWINRENDER_ENGINE_RENDERS_STEREO",
+          settings_.command[0]));
+    }
   }
 
   void advance(const Scene& scene) override { send_scene(TWINRENDER_REQUEST_ADVANCE, {.scene = scene}); }
@@ -120,7 +126,7 @@ class EngineRenderer final : public AsyncRenderer {
     memory_.write_scene(slot_index, scene);
     const bool has_mask = !request.cosmetic_mask.empty() && has_flag(TWINRENDER_ENGINE_WRITES_MASKS);
     if (has_mask) {
-      std::ranges::fill(memory_.get_mask(request.buffer_index), 0);
+      std::ranges::fill(memory_.get_mask(request.buffer_index).first(request.cosmetic_mask.size()), 0);
     }
     send_request({scene.tick,
                   scene.state_tick,
@@ -133,7 +139,9 @@ class EngineRenderer final : public AsyncRenderer {
                   static_cast<std::uint8_t>(slot_index),
                   static_cast<std::uint16_t>(request.buffer_index),
                   static_cast<std::uint16_t>(has_mask),
-                  scene.content_version},
+                  scene.content_version,
+                  scene.eyes ? TWINRENDER_EYE_COUNT : 0U,
+                  std::bit_cast<decltype(EngineRequest::eyes)>(scene.eyes.value_or(EyeViews{}))},
                  {request.buffer_index, request.frame, has_mask ? request.cosmetic_mask : MutableByteView{}});
   }
 
@@ -293,7 +301,7 @@ std::unique_ptr<AsyncRenderer> create_engine_renderer(const EngineProcessSetting
         "EngineProcessSettings needs a command, and a load_timeout and request_timeout above 0");
   }
   auto renderer = std::make_unique<EngineRenderer>(settings, profile, listener);
-  renderer->wait_until_ready();
+  renderer->wait_until_ready(profile);
   return renderer;
 }
 

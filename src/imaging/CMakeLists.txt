@@ -1,6 +1,6 @@
 # The sources are listed because the directory holds two libraries: a client must not link libpng.
-add_library(twinrender_imaging STATIC codecs.cpp cosmetic_mask.cpp plane_sums.cpp reprojection.cpp similarity.cpp
-  sparse_bytes.cpp tile_codec.cpp transition.cpp)
+add_library(twinrender_imaging STATIC codecs.cpp cosmetic_mask.cpp eyes.cpp plane_sums.cpp reprojection.cpp rotation.cpp
+  similarity.cpp sparse_bytes.cpp tile_codec.cpp transition.cpp)
 target_include_directories(twinrender_imaging PUBLIC
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)

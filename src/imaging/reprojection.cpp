@@ -2,55 +2,19 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numbers>
+#include <limits>
+
+#include "imaging/rotation.h"
 
 namespace twinrender {
 namespace {
 
-using Matrix = std::array<std::array<double, 3>, 3>;
-
-constexpr int half_turn = 32768;
 /// A corner may lie this far outside the frame, through rounding. It is a twentieth of a pixel at the largest width.
 constexpr double coverage_tolerance = 1e-5;
 constexpr int fraction_bit_count = 8;
 constexpr int fraction_unit = 1 << fraction_bit_count;
 /// The coordinates of this many samples are computed in one vectorized loop.
 constexpr int span_size = 64;
-
-double to_radians(int angle) {
-  return angle * std::numbers::pi / half_turn;
-}
-
-Matrix multiply_matrices(const Matrix& left, const Matrix& right) {
-  Matrix product{};
-  for (std::size_t row = 0; row < 3; ++row) {
-    for (std::size_t column = 0; column < 3; ++column) {
-      product[row][column] =
-          left[row][0] * right[0][column] + left[row][1] * right[1][column] + left[row][2] * right[2][column];
-    }
-  }
-  return product;
-}
-
-Matrix transpose_matrix(const Matrix& matrix) {
-  return {{{matrix[0][0], matrix[1][0], matrix[2][0]},
-           {matrix[0][1], matrix[1][1], matrix[2][1]},
-           {matrix[0][2], matrix[1][2], matrix[2][2]}}};
-}
-
-/// Maps a camera's right, up and forward to east, up and north.
-Matrix get_rotation(const ViewPose& pose) {
-  const auto get_cos_sin = [](int angle) {
-    return std::pair(std::cos(to_radians(angle)), std::sin(to_radians(angle)));
-  };
-  const auto [yaw_cos, yaw_sin] = get_cos_sin(pose.yaw);
-  const auto [pitch_cos, pitch_sin] = get_cos_sin(pose.pitch);
-  const auto [roll_cos, roll_sin] = get_cos_sin(pose.roll);
-  const Matrix yaw{{{yaw_cos, 0, yaw_sin}, {0, 1, 0}, {-yaw_sin, 0, yaw_cos}}};
-  const Matrix pitch{{{1, 0, 0}, {0, pitch_cos, pitch_sin}, {0, -pitch_sin, pitch_cos}}};
-  const Matrix roll{{{roll_cos, roll_sin, 0}, {-roll_sin, roll_cos, 0}, {0, 0, 1}}};
-  return multiply_matrices(multiply_matrices(yaw, pitch), roll);
-}
 
 /// The borders of a view, to the right of and above its axis. They are tangents in a perspective, and otherwise angles.
 struct Frustum {
@@ -71,8 +35,8 @@ struct Frustum {
 Frustum get_frustum(ViewProjection projection, const FrameFormat& format, const ViewPose& pose) {
   const int field_of_view = std::max<int>(pose.field_of_view, 1);
   const double half_width = projection == ViewProjection::perspective
-                                ? std::tan(to_radians(std::min(field_of_view, half_turn - 1)) / 2)
-                                : to_radians(field_of_view) / 2;
+                                ? std::tan(convert_angle_to_radians(std::min(field_of_view, half_turn_angle - 1)) / 2)
+                                : convert_angle_to_radians(field_of_view) / 2;
   const double half_height = half_width * format.height / format.width;
   return {-half_width, half_width, half_height, -half_height};
 }
@@ -82,8 +46,8 @@ Matrix get_view_change(ViewProjection projection, const ViewPose& rendered_pose,
   if (projection == ViewProjection::perspective) {
     return multiply_matrices(transpose_matrix(get_rotation(rendered_pose)), get_rotation(displayed_pose));
   }
-  return {{{1, 0, to_radians(static_cast<std::int16_t>(displayed_pose.yaw - rendered_pose.yaw))},
-           {0, 1, to_radians(displayed_pose.pitch - rendered_pose.pitch)},
+  return {{{1, 0, convert_angle_to_radians(static_cast<std::int16_t>(displayed_pose.yaw - rendered_pose.yaw))},
+           {0, 1, convert_angle_to_radians(displayed_pose.pitch - rendered_pose.pitch)},
            {0, 0, 1}}};
 }
 
@@ -163,14 +127,16 @@ void reproject_planes(const ReprojectionMatrix& matrix, int width, int height,
   }
 }
 
-}  // namespace
+Frustum get_frustum(const FieldOfView& field_of_view) {
+  const auto get_tangent = [](int angle) { return std::tan(convert_angle_to_radians(angle)); };
+  return {get_tangent(field_of_view.left), get_tangent(field_of_view.right), get_tangent(field_of_view.up),
+          get_tangent(field_of_view.down)};
+}
 
-Reprojection compute_reprojection(ViewProjection projection, const FrameFormat& format, const ViewPose& rendered_pose,
-                                  const ViewPose& displayed_pose) {
+Reprojection create_reprojection(const Frustum& rendered, const Matrix& view_change, const Frustum& displayed,
+                                 const ViewPose& displayed_pose) {
   const Matrix matrix =
-      multiply_matrices(multiply_matrices(get_frustum(projection, format, rendered_pose).get_view_to_image(),
-                                          get_view_change(projection, rendered_pose, displayed_pose)),
-                        get_frustum(projection, format, displayed_pose).get_image_to_view());
+      multiply_matrices(multiply_matrices(rendered.get_view_to_image(), view_change), displayed.get_image_to_view());
   Reprojection reprojection{.pose = displayed_pose, .is_covered = is_display_covered(matrix)};
   for (std::size_t index = 0; index < reprojection.matrix.size(); ++index) {
     reprojection.matrix[index] = static_cast<float>(matrix[index / 3][index % 3]);
@@ -178,14 +144,34 @@ Reprojection compute_reprojection(ViewProjection projection, const FrameFormat& 
   return reprojection;
 }
 
-void reproject_pixels(const FrameFormat& format, const ReprojectionMatrix& matrix, ByteView frame,
+}  // namespace
+
+Reprojection compute_reprojection(ViewProjection projection, const FrameFormat& format, const ViewPose& rendered_pose,
+                                  const ViewPose& displayed_pose) {
+  return create_reprojection(get_frustum(projection, format, rendered_pose),
+                             get_view_change(projection, rendered_pose, displayed_pose),
+                             get_frustum(projection, format, displayed_pose), displayed_pose);
+}
+
+Reprojection compute_reprojection(const EyeView& rendered, const EyeView& displayed) {
+  return create_reprojection(get_frustum(rendered.field_of_view),
+                             get_view_change(ViewProjection::perspective, rendered.pose, displayed.pose),
+                             get_frustum(displayed.field_of_view), displayed.pose);
+}
+
+void reproject_pixels(const FrameFormat& format, std::span<const ReprojectionMatrix> matrices, ByteView frame,
                       MutableByteView display) {
   const auto width = static_cast<int>(format.width);
-  const auto height = static_cast<int>(format.height);
+  const auto height = static_cast<int>(format.height / matrices.size());
   const std::size_t luma_size = format.get_luma_size();
-  const std::array<std::size_t, 2> full_size_offsets{0, luma_size * 3 / 2};
-  reproject_planes(matrix, width, height, std::span(full_size_offsets).first(format.has_alpha ? 2 : 1), frame, display);
-  reproject_planes(matrix, width / 2, height / 2, std::array{luma_size, luma_size * 5 / 4}, frame, display);
+  for (std::size_t index = 0; index < matrices.size(); ++index) {
+    const std::size_t start = index * (luma_size / matrices.size());
+    const std::array<std::size_t, 2> full_size_offsets{start, luma_size * 3 / 2 + start};
+    reproject_planes(matrices[index], width, height, std::span(full_size_offsets).first(format.has_alpha ? 2 : 1),
+                     frame, display);
+    reproject_planes(matrices[index], width / 2, height / 2,
+                     std::array{luma_size + start / 4, luma_size * 5 / 4 + start / 4}, frame, display);
+  }
 }
 
 }  // namespace twinrender

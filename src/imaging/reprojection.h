@@ -4,7 +4,7 @@
 #include <array>
 #include <string_view>
 
-#include "twinrender/types.h"
+#include "twinrender/stereo.h"
 
 namespace twinrender {
 
@@ -24,9 +24,15 @@ struct Reprojection {
 /// Returns how a display at displayed_pose shows a frame of rendered_pose. The head's offsets are ignored.
 [[nodiscard]] Reprojection compute_reprojection(ViewProjection projection, const FrameFormat& format,
                                                 const ViewPose& rendered_pose, const ViewPose& displayed_pose);
+/// The same for one eye.
+[[nodiscard]] Reprojection compute_reprojection(const EyeView& rendered, const EyeView& displayed);
 
-/// See twinrender_reproject_pixels(). matrix may hold any values.
-void reproject_pixels(const FrameFormat& format, const ReprojectionMatrix& matrix, ByteView frame,
+/// See twinrender_reproject_pixels(). matrices has one for each of the frame's views, and may hold any values.
+void reproject_pixels(const FrameFormat& format, std::span<const ReprojectionMatrix> matrices, ByteView frame,
                       MutableByteView display);
+inline void reproject_pixels(const FrameFormat& format, const ReprojectionMatrix& matrix, ByteView frame,
+                             MutableByteView display) {
+  reproject_pixels(format, std::span(&matrix, 1), frame, display);
+}
 
 }  // namespace twinrender

@@ -25,7 +25,7 @@ struct LumaCorrection {
 
 /// A decoded frame of the twin that follows the pair.
 struct LaterFrame {
-  ByteView pixels;
+  ByteView pixels;  ///< Only its luma is read.
   CosmeticMask mask;
 };
 

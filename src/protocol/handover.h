@@ -59,8 +59,10 @@ enum class AttemptReason : std::uint8_t {
   source_slow,
   // The end of a join for which GameLogic::open_session() has thrown.
   join_rejected,
+  // The refusal of a stereo session by a game without GameProfile::has_stereo.
+  stereo_unsupported,
 };
-inline constexpr std::array<std::string_view, 28> attempt_reason_names{"closer_site",
+inline constexpr std::array<std::string_view, 29> attempt_reason_names{"closer_site",
                                                                        "source_draining",
                                                                        "source_silent",
                                                                        "source_lagging",
@@ -87,7 +89,8 @@ inline constexpr std::array<std::string_view, 28> attempt_reason_names{"closer_s
                                                                        "round_trip_too_long",
                                                                        "renderer_failed",
                                                                        "source_slow",
-                                                                       "join_rejected"};
+                                                                       "join_rejected",
+                                                                       "stereo_unsupported"};
 
 constexpr std::string_view get_name(AttemptKind value) {
   return get_enum_name(attempt_kind_names, value);
@@ -97,6 +100,11 @@ constexpr std::string_view get_name(AttemptOutcome value) {
 }
 constexpr std::string_view get_name(AttemptReason value) {
   return get_enum_name(attempt_reason_names, value);
+}
+
+/// True for a refusal that the same request would get again, until the site's build changes.
+constexpr bool is_incompatibility(AttemptReason reason) {
+  return reason == AttemptReason::incompatible || reason == AttemptReason::stereo_unsupported;
 }
 
 enum class HandoverStrategy : std::uint8_t {

@@ -1,6 +1,7 @@
 // The plaintexts of handshake datagrams. A client probes a site, then asks it to attach a render instance.
 #pragma once
 
+#include "imaging/eyes.h"
 #include "protocol/commands.h"
 #include "protocol/handover.h"
 #include "protocol/history_id.h"
@@ -59,11 +60,12 @@ struct AttachRequest {
   /// A recovery has found no other site, so a draining one admits it.
   bool is_last_resort = false;
   std::optional<AccountProof> account;
+  std::optional<Eyes> eyes;  ///< Absent for a mono session.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.cookie, self.epoch, self.source_epoch, self.kind, self.compatibility_id, self.source_pressure,
           self.join_payload, self.attempt_id, self.incarnation_id, self.replaced_incarnation_id, self.is_last_resort,
-          self.account);
+          self.account, self.eyes);
   }
 };
 
@@ -111,7 +113,7 @@ inline constexpr Encoding message_encoding<HandshakeRequest> = Encoding::tagged;
 
 /// What a client must agree with in order to decode a site's frames.
 struct StreamFormat {
-  FrameFormat frame_format;
+  FrameFormat frame_format;    ///< Of one view.
   std::uint32_t codec_id = 0;  ///< See compute_codec_id().
 
   static void visit_fields(auto& self, auto& visit) {
@@ -135,6 +137,7 @@ struct SiteStatus {
   Duration feed_delay{};  ///< Typical time from the sealing of a tick to its arrival at the edge.
   /// Why the site would refuse every request.
   std::optional<AttemptReason> unavailability;
+  /// These two count views, of which a stereo instance takes two.
   std::uint32_t join_spare_count = 0;
   std::uint32_t recovery_spare_count = 0;
   /// Why the site would refuse every handover.

@@ -47,12 +47,13 @@ struct EdgeHeartbeat {
   std::vector<HeartbeatCondition> conditions;
   std::vector<HeartbeatKey> token_keys;
   bool is_leaving = false;  ///< See RegisterSiteCommand.
+  std::uint32_t stereo_instance_count = 0;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.site, self.admin_address, self.codec_name, self.frame_scale, self.stream_format, self.feed_lag,
           self.is_ready, self.is_draining, self.are_migrations_paused, self.instance_count, self.twin_count,
           self.stalled_session_count, self.capacity, self.refused_player_count, self.utilization, self.slow_cause,
-          self.conditions, self.token_keys, self.is_leaving);
+          self.conditions, self.token_keys, self.is_leaving, self.stereo_instance_count);
   }
 };
 

@@ -1,5 +1,5 @@
 twinrender_add_shared_library(client async_decoder.cpp c_api.cpp client_core.cpp hosted_api.cpp reprojection_api.cpp
-  settings_conversion.cpp)
+  settings_conversion.cpp stereo_api.cpp)
 target_link_libraries(twinrender_client_shared PRIVATE twinrender_client twinrender_system)
 if(NOT TWINRENDER_USE_BEARSSL)
   target_sources(twinrender_client_shared PRIVATE openssl_initialization.cpp)

@@ -96,8 +96,13 @@ twinrender_result present_frame(twinrender_client& client, std::int64_t display_
       return TWINRENDER_EMPTY;
     }
     if (surface != nullptr) {
-      const auto& [decoder_id, value, correction] = presented->surface.value();
-      *surface = {decoder_id, value, correction.gain, correction.offset};
+      const auto& [decoder_id, value, correction, right_eye_correction] = presented->surface.value();
+      *surface = {decoder_id,
+                  value,
+                  correction.gain,
+                  correction.offset,
+                  right_eye_correction.gain,
+                  right_eye_correction.offset};
     }
     if (frame != nullptr) {
       *frame = convert_frame(*presented);
@@ -124,7 +129,8 @@ const char* twinrender_describe_result(int result) {
       return "sites must not be empty, and each needs a unique id of 1 to 128 bytes, a position in degrees and a "
              "numeric address with a port";
     case TWINRENDER_ERROR_INVALID_FRAME_FORMAT:
-      return "width and height must be multiples of 8 from 8 to 4096";
+      return "width and height must be multiples of 8 from 8 to 4096, and with eyes the format must come from "
+             "twinrender_get_stereo_format()";
     case TWINRENDER_ERROR_INVALID_CODEC:
       return "either codec must be \"inter\", \"h264\", \"tile\" or \"lz4\", or decode_frame must be set, or neither "
              "and every callback of a twinrender_decoder; a twinrender_async_decoder needs create, submit and destroy; "
@@ -139,6 +145,10 @@ const char* twinrender_describe_result(int result) {
       return "the system refused memory, a socket, a thread or random bytes; destroy the handle";
     case TWINRENDER_ERROR_INTERNAL:
       return "an invariant failed or a callback threw; read twinrender_status.failure and destroy the handle";
+    case TWINRENDER_ERROR_INVALID_EYES:
+      return "each eye needs offsets within 500 mm, a rotation within 45 degrees, and borders within 80 degrees with "
+             "right at least 1 degree above left and up at least 1 degree above down; the first eye's right_mm must "
+             "not exceed the second's";
     default:
       return "unknown result";
   }

@@ -26,4 +26,17 @@ std::unique_ptr<StreamCodec> create_game_codec(const Game& game, const std::stri
   return codec ? std::move(codec) : adapt_frame_codec(game.create_codec(name));
 }
 
+std::unique_ptr<StreamCodec> create_stereo_game_codec(const Game& game, const std::string& name) {
+  const GameProfile& profile = game.get_profile();
+  try {
+    std::unique_ptr<StreamCodec> codec = game.create_stereo_codec(name);
+    return codec ? std::move(codec)
+                 : create_stream_codec(name.empty() ? profile.default_codec_name : name,
+                                       get_stereo_format(profile.frame_format));
+  } catch (const std::invalid_argument& error) {
+    throw std::invalid_argument(
+        std::string("has_stereo needs Game::create_stereo_codec() or a bundled codec's name: ") + error.what());
+  }
+}
+
 }  // namespace twinrender

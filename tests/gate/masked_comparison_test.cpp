@@ -198,7 +198,8 @@ TEST(SignaturesAlone, give_the_application_a_decaying_luma_offset) {
           create_comparison_settings(opaque_format, GateInput::signatures),
           create_compared_frame(opaque_format, adjust_luma(opaque_format, twin, 1, -1), {}, GateInput::signatures),
           create_compared_frame(opaque_format, twin, {}, GateInput::signatures), true)
-          .transition.value();
+          .transition.value()
+          .get_view(0);
   EXPECT_NEAR(transition.get_luma_correction(1).offset, -16.0 / 17, 0.01);
   EXPECT_EQ(transition.get_luma_correction(1).gain, 1);
   EXPECT_EQ(transition.get_luma_correction(transition.get_final_tick()).offset, 0);

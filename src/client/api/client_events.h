@@ -47,6 +47,7 @@ enum class OutageReason : std::uint8_t {
   undecodable_frames,
   token_expired,
   wrong_compatibility_id,
+  stereo_unsupported,
   round_trip_too_long,
   loading,
   no_capacity,
@@ -61,8 +62,8 @@ enum class OutageReason : std::uint8_t {
 };
 inline constexpr auto outage_reason_names = std::to_array<std::string_view>(
     {"no_sites", "no_position", "no_refresh", "undecodable_frames", "token_expired", "wrong_compatibility_id",
-     "round_trip_too_long", "loading", "no_capacity", "refused", "logic_outage", "frames_lost", "draining",
-     "wrong_protocol", "wrong_frame_format", "wrong_codec", "no_reply"});
+     "stereo_unsupported", "round_trip_too_long", "loading", "no_capacity", "refused", "logic_outage", "frames_lost",
+     "draining", "wrong_protocol", "wrong_frame_format", "wrong_codec", "no_reply"});
 
 constexpr std::string_view get_name(OutageReason value) {
   return get_enum_name(outage_reason_names, value);

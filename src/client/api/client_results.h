@@ -16,7 +16,8 @@ enum class FrameIntegrity : std::uint8_t { unchecked, intact, corrupt };
 struct DisplayedSurface {
   DecoderId decoder_id = 0;
   Surface surface = 0;
-  LumaCorrection correction;  ///< The blend after a switch.
+  LumaCorrection correction;            ///< The blend after a switch.
+  LumaCorrection right_eye_correction;  ///< Replaces correction in the lower half of a stereo frame.
 };
 
 struct PresentedFrame {

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "client/sites/site_selector.h"
+#include "imaging/eyes.h"
+#include "imaging/frame_views.h"
 #include "imaging/similarity.h"
 #include "protocol/handover.h"
 #include "protocol/token.h"
@@ -40,7 +42,7 @@ struct ClientSettings {
   std::shared_ptr<const SiteList> sites;
   Bytes join_payload;
   std::uint64_t compatibility_id = 0;
-  FrameFormat frame_format;
+  FrameFormat frame_format;  ///< With eyes, that of get_stereo_format().
   /// A site with another codec is incompatible. Empty for an application's own decoder, which is not checked.
   std::string codec_name;
   Duration refresh_interval = tick_period;
@@ -49,6 +51,9 @@ struct ClientSettings {
   /// The low 32 bits of every RoutingId that this client receives, for a load generator whose clients share a socket.
   /// It links the client's datagrams, so a device leaves it empty. See journal/unlinkable-datagrams.md.
   std::optional<std::uint32_t> routing_tag;
+  std::optional<Eyes> eyes;  ///< Valid ones, for a stereo session.
+
+  [[nodiscard]] FrameViews get_views() const { return {frame_format, count_views(eyes)}; }
 };
 
 }  // namespace twinrender

@@ -24,7 +24,7 @@ class SimilarityGate {
   /// flicker.
   [[nodiscard]] bool is_open(Tick displayed_tick) const { return transition_ && matched_tick_ == displayed_tick; }
   /// Requires is_open().
-  [[nodiscard]] Transition take_transition() { return *std::exchange(transition_, std::nullopt); }
+  [[nodiscard]] FrameTransition take_transition() { return *std::exchange(transition_, std::nullopt); }
 
   [[nodiscard]] std::uint32_t get_match_count() const { return match_count_; }
   [[nodiscard]] const std::optional<SimilarityScores>& get_last_scores() const { return last_scores_; }
@@ -40,7 +40,7 @@ class SimilarityGate {
   std::optional<SimilarityScores> last_scores_;
   std::optional<GateFailure> last_failure_;
   std::optional<Tick> divergent_tick_;
-  std::optional<Transition> transition_;
+  std::optional<FrameTransition> transition_;
 };
 
 /// The presenter's working state for one attempt.

@@ -12,6 +12,8 @@ namespace twinrender {
 class PoseTracker {
  public:
   void set_pose(TimePoint sample_time, const ViewPose& pose) { predictor_.add_sample(sample_time, pose); }
+  /// Replaces that of the samples. See Eyes::get_head_field_of_view().
+  void fix_field_of_view(std::uint16_t field_of_view) { fixed_field_of_view_ = field_of_view; }
   void set_prediction(bool is_enabled) { is_prediction_enabled_ = is_enabled; }
   /// See ViewMargin. Without it there is no margin, since a wider frame has less detail and only an application that
   /// reprojects can display it. See journal/reprojection.md.
@@ -38,7 +40,9 @@ class PoseTracker {
 
   /// Returns the best estimate of the pose at display_time, without a margin.
   [[nodiscard]] ViewPose predict_pose(TimePoint now, TimePoint display_time) const {
-    return is_prediction_enabled_ ? predictor_.predict_pose(now, display_time) : predictor_.get_latest_pose();
+    ViewPose pose = is_prediction_enabled_ ? predictor_.predict_pose(now, display_time) : predictor_.get_latest_pose();
+    pose.field_of_view = fixed_field_of_view_.value_or(pose.field_of_view);
+    return pose;
   }
 
   [[nodiscard]] PoseHistory get_history() const {
@@ -61,6 +65,7 @@ class PoseTracker {
   }
 
   bool is_prediction_enabled_ = true;
+  std::optional<std::uint16_t> fixed_field_of_view_;
   Duration lead_{};
   std::optional<double> margin_degrees_per_s_;
   ViewMargin margin_;

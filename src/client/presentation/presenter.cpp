@@ -96,10 +96,7 @@ std::optional<PresentedFrame> Presenter::present_frame(TimePoint now, TimePoint 
     integrity =
         compute_pixel_checksum(pixels) == *header.pixel_checksum ? FrameIntegrity::intact : FrameIntegrity::corrupt;
   }
-  const LumaCorrection correction = apply_transition(frame, pixels);
-  if (surface) {
-    surface->correction = correction;
-  }
+  apply_transition(frame, pixels, surface);
   return PresentedFrame{.pixels = pixels,
                         .surface = surface,
                         .tick = header.tick,
@@ -197,13 +194,13 @@ void Presenter::compare_hidden_frames(TimePoint now, bool should_decode) {
 void Presenter::measure_blended_frame(const UnlockedRunner& run_unlocked) {
   const BlendedFrame blended = std::move(blended_frames_.front());
   blended_frames_.erase(blended_frames_.begin());
-  // The blend is repeated on a copy, since the displayed pixels belong to the application.
+  FrameTransition& transition = blended.transition->transition;
+  const FrameViews views = context_.settings.get_views();
+  // The blend is repeated, since the displayed pixels belong to the application.
   run_unlocked([&] {
-    AlignedBytes pixels = blended.frame->pixels;
-    blended.transition->transition.apply(blended.ticks_after, pixels,
-                                         read_mask(context_.settings.frame_format, blended.frame->signature));
+    transition.measure_flicker(blended.ticks_after, blended.frame->pixels,
+                               read_view_masks(views, blended.frame->signature));
   });
-  const Transition& transition = blended.transition->transition;
   attempts_.record_flicker(transition.get_flicker(), transition.get_frame_flicker());
 }
 
@@ -216,11 +213,12 @@ void Presenter::compare_pending_pair(const UnlockedRunner& run_unlocked) {
   if (find_gate() == nullptr) {
     return;
   }
-  if (describes_pixels(pair.twin->signature)) {
+  const FrameViews views = context_.settings.get_views();
+  if (describes_pixels(get_view_signature(views, pair.twin->signature, 0))) {
     context_.rate.record_signature_size(pair.twin->signature.size());
   }
   const ClientTuning& tuning = context_.settings.tuning;
-  ComparisonSettings settings{context_.settings.frame_format, tuning.thresholds, find_gate()->get_motion_radius()};
+  ComparisonSettings settings{views.frame_format, tuning.thresholds, find_gate()->get_motion_radius(), views.count};
   if (context_.decoders.get_properties().needs_signatures()) {
     settings.thresholds = tuning.signature_thresholds;
   }
@@ -295,7 +293,7 @@ DecodedFramePointer Presenter::try_switch(TimePoint now, TimePoint display_time,
   if (!is_granted || !(has_passed_gate || may_bypass_gate)) {
     return nullptr;
   }
-  std::optional<Transition> transition =
+  std::optional<FrameTransition> transition =
       has_passed_gate ? gate.take_transition() : create_hard_cut(source_frame, frame->pixels);
   transition_ = transition ? std::make_shared<SwitchTransition>(SwitchTransition{
                                  std::move(*transition), frame->header.tick - 1,
@@ -305,14 +303,22 @@ DecodedFramePointer Presenter::try_switch(TimePoint now, TimePoint display_time,
   return frame;
 }
 
-std::optional<Transition> Presenter::create_hard_cut(const DecodedFramePointer& source_frame,
-                                                     ByteView twin_pixels) const {
+std::optional<FrameTransition> Presenter::create_hard_cut(const DecodedFramePointer& source_frame,
+                                                          ByteView twin_pixels) const {
   const DecodedFramePointer& displayed = attempts_.get_comparison()->source_frame;
   if (displayed == nullptr || twin_pixels.empty()) {
     return std::nullopt;
   }
-  return Transition(context_.settings.frame_format, (source_frame ? source_frame : displayed)->pixels, twin_pixels,
-                    false);
+  const FrameViews views = context_.settings.get_views();
+  const ByteView source_pixels = (source_frame ? source_frame : displayed)->pixels;
+  std::vector<Transition> transitions;
+  Bytes source_storage;
+  Bytes twin_storage;
+  for (std::size_t index = 0; index < views.count; ++index) {
+    transitions.emplace_back(views.get_view_format(), views.extract_view(source_pixels, index, source_storage),
+                             views.extract_view(twin_pixels, index, twin_storage), false);
+  }
+  return FrameTransition(views, std::move(transitions));
 }
 
 void Presenter::pair_with_twin(const DecodedFramePointer& source_frame) {
@@ -353,16 +359,21 @@ TickCount Presenter::get_blend_step(Tick tick) const {
   return std::max(std::min<TickCount>(tick - transition_->last_tick, blend_step_max), remaining_count / frame_count);
 }
 
-LumaCorrection Presenter::apply_transition(const DecodedFramePointer& frame, MutableByteView pixels) {
+void Presenter::apply_transition(const DecodedFramePointer& frame, MutableByteView pixels,
+                                 std::optional<DisplayedSurface>& surface) {
   if (!transition_) {
-    return {};
+    return;
   }
   const Tick tick = frame->header.tick;
-  const Transition& transition = transition_->transition;
+  const FrameTransition& transition = transition_->transition;
   transition_->ticks_after += get_blend_step(tick);
   transition_->last_tick = tick;
   const TickCount ticks_after = transition_->ticks_after;
-  const LumaCorrection correction = transition.get_luma_correction(ticks_after);
+  if (surface) {
+    surface->correction = transition.get_view(0).get_luma_correction(ticks_after);
+    surface->right_eye_correction =
+        transition.get_view(context_.settings.get_views().count - 1).get_luma_correction(ticks_after);
+  }
   if (!frame->pixels.empty()) {
     transition.blend(ticks_after, pixels);
     blended_frames_.push_back({transition_, frame, ticks_after});
@@ -374,10 +385,9 @@ LumaCorrection Presenter::apply_transition(const DecodedFramePointer& frame, Mut
                .matched_frame_count = transition_->matched_frame_count,
                .has_switched = true});
   }
-  if (transition.is_final_tick(ticks_after)) {
+  if (ticks_after >= transition.get_final_tick()) {
     transition_.reset();
   }
-  return correction;
 }
 
 void Presenter::record_refresh(TimePoint now, Tick due_tick, bool has_new_frame) {

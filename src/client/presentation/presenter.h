@@ -28,7 +28,7 @@ class Presenter {
  private:
   /// The blend that follows a switch.
   struct SwitchTransition {
-    Transition transition;
+    FrameTransition transition;
     Tick last_tick = 0;    ///< Of the last blended frame, or the tick before the new stream's first displayed one.
     Tick expiry_tick = 0;  ///< No frame from this tick on is blended.
     std::uint32_t matched_frame_count = 0;
@@ -71,13 +71,14 @@ class Presenter {
   /// Returns the twin's frame if the client switches at this refresh.
   DecodedFramePointer try_switch(TimePoint now, TimePoint display_time, Tick due_tick);
   /// Returns the hard cut from the source to twin_pixels, for the comparison strategies.
-  [[nodiscard]] std::optional<Transition> create_hard_cut(const DecodedFramePointer& source_frame,
-                                                          ByteView twin_pixels) const;
+  [[nodiscard]] std::optional<FrameTransition> create_hard_cut(const DecodedFramePointer& source_frame,
+                                                               ByteView twin_pixels) const;
   void pair_with_twin(const DecodedFramePointer& source_frame);
   /// Returns by how many ticks the blend advances with the frame of tick.
   [[nodiscard]] TickCount get_blend_step(Tick tick) const;
-  /// Blends pixels, unless frame has a surface. Returns what the application must then apply instead.
-  LumaCorrection apply_transition(const DecodedFramePointer& frame, MutableByteView pixels);
+  /// Blends pixels, or else sets the corrections of surface.
+  void apply_transition(const DecodedFramePointer& frame, MutableByteView pixels,
+                        std::optional<DisplayedSurface>& surface);
   void record_refresh(TimePoint now, Tick due_tick, bool has_new_frame);
 
   ClientContext& context_;

@@ -9,7 +9,7 @@ std::optional<OutageReason> find_mismatch(const ClientSettings& settings, const 
   if (status.unavailability == AttemptReason::token_expired) {
     return std::nullopt;
   }
-  if (status.stream_format.frame_format != settings.frame_format) {
+  if (status.stream_format.frame_format != settings.get_views().get_view_format()) {
     return OutageReason::wrong_frame_format;
   }
   const std::uint32_t codec_id = status.stream_format.codec_id;
@@ -29,6 +29,7 @@ void send_handshake(TimePoint now, ClientContext& context, const Candidate& dest
   }
   if (request.attach) {
     request.attach->account = context.settings.credentials.account;
+    request.attach->eyes = context.settings.eyes;
   }
   if (!request.attach && !request.close && !request.rollback_missed_count) {
     context.session.record_probe(now);
@@ -61,6 +62,9 @@ std::optional<OpenedReply> open_handshake_reply(ClientContext& context, ByteView
   if (!reply) {
     return std::nullopt;
   }
+  // From here on, they count instances of this client's kind.
+  reply->status.join_spare_count /= count_views(context.settings.eyes);
+  reply->status.recovery_spare_count /= count_views(context.settings.eyes);
   const std::optional<OutageReason> mismatch = find_mismatch(context.settings, reply->status);
   if (mismatch) {
     reply->status.unavailability = AttemptReason::incompatible;

@@ -150,7 +150,7 @@ void SiteSearch::record_refusal(TimePoint now, const std::string& site_id, const
     demand_count_min_ = std::min<std::uint32_t>(2 * demand_count_min_, scope_size_max);
   }
   // The site's status shows when any other refusal ends, so a player without frames does not wait for retry_delay.
-  const Duration delay = refusal.reason == AttemptReason::incompatible ? refusal.retry_delay : reply_timeout;
+  const Duration delay = is_incompatibility(refusal.reason) ? refusal.retry_delay : reply_timeout;
   exclusions_[site_id] = {now + delay, refusal.reason};
 }
 

@@ -2,6 +2,7 @@
 
 #include "protocol/overloaded.h"
 #include "protocol/wire.h"
+#include "video/view_signatures.h"
 
 namespace twinrender {
 namespace {
@@ -22,7 +23,7 @@ Stream::Stream(TimePoint now, const ClientSettings& settings, DecoderFactory& de
                SiteDescriptor site, const StreamIdentity& identity, Duration round_trip)
     : cipher_(settings.credentials.session_key, identity, DatagramType::uplink, settings.first_packet_number),
       sender_(sender),
-      frames_(std::min(get_frame_prefix_size_max(get_signature_size_max(settings.frame_format)) +
+      frames_(std::min(get_frame_prefix_size_max(get_signature_size_max(settings.get_views())) +
                            decoders.get_properties().encoded_size_max,
                        frame_payload_size_max)),
       decode_queue_(std::make_shared<DecodeQueue>(decoders, settings.frame_format.get_frame_size())),

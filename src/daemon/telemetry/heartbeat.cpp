@@ -34,7 +34,8 @@ EdgeHeartbeat create_heartbeat(const EdgeConfig& config, const EdgeStatus& statu
                           .capacity = statistics.capacity,
                           .refused_player_count = statistics.refused_player_count,
                           .utilization = status.utilization,
-                          .slow_cause = statistics.slow_cause};
+                          .slow_cause = statistics.slow_cause,
+                          .stereo_instance_count = statistics.stereo_instance_count};
   for (const NodeCondition& condition : status.conditions) {
     heartbeat.conditions.push_back({condition.code, condition.message, condition.is_failure});
   }
@@ -56,6 +57,7 @@ EdgeStatus convert_to_status(const EdgeHeartbeat& heartbeat) {
   statistics.is_draining = heartbeat.is_draining;
   statistics.are_migrations_paused = heartbeat.are_migrations_paused;
   statistics.instance_count = heartbeat.instance_count;
+  statistics.stereo_instance_count = heartbeat.stereo_instance_count;
   statistics.twin_count = heartbeat.twin_count;
   statistics.stalled_session_count = heartbeat.stalled_session_count;
   statistics.capacity = heartbeat.capacity;

@@ -87,11 +87,11 @@ std::uint32_t AdmissionPolicy::get_spare_count(TimePoint now, AttemptKind kind, 
 }
 
 std::optional<Reservation> AdmissionPolicy::try_reserve(TimePoint now, AttemptKind kind, std::uint8_t source_pressure,
-                                                        bool is_overflow_join) {
-  if (get_spare_count(now, kind, source_pressure, is_overflow_join) == 0) {
+                                                        bool is_overflow_join, std::uint32_t view_count) {
+  if (get_spare_count(now, kind, source_pressure, is_overflow_join) < view_count) {
     return std::nullopt;
   }
-  return pool_.reserve_instance();
+  return pool_.reserve_instance(view_count);
 }
 
 std::uint8_t AdmissionPolicy::get_pressure() const {

@@ -31,11 +31,11 @@ class AdmissionPolicy {
   /// See OverflowClaim. While a claim is active, requests of a lower priority count as ordinary.
   void claim_headroom(TimePoint now, AttemptKind kind);
   [[nodiscard]] std::optional<Reservation> try_reserve(TimePoint now, AttemptKind kind, std::uint8_t source_pressure,
-                                                       bool is_overflow_join = false);
+                                                       bool is_overflow_join = false, std::uint32_t view_count = 1);
 
   /// Returns the reservation count at which requests of priority are refused.
   [[nodiscard]] std::uint32_t get_limit(AdmissionPriority priority) const;
-  /// Returns how many more requests of kind would get a reservation.
+  /// Returns how many more mono requests of kind would get a reservation.
   [[nodiscard]] std::uint32_t get_spare_count(TimePoint now, AttemptKind kind, std::uint8_t source_pressure = 0,
                                               bool is_overflow_join = false) const;
   [[nodiscard]] bool is_headroom_claimed(TimePoint now) const {

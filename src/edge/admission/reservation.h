@@ -17,19 +17,21 @@ class Reservation {
  private:
   friend class ReservationPool;
   struct Decrement {
-    void operator()(std::uint32_t* count) const { --*count; }
+    void operator()(std::uint32_t* count) const { *count -= view_count; }
+
+    std::uint32_t view_count;
   };
 
-  Reservation(std::size_t worker_index, std::uint32_t& worker_reservation_count)
-      : worker_index_(worker_index), worker_reservation_count_(&worker_reservation_count) {
-    ++worker_reservation_count;
+  Reservation(std::size_t worker_index, std::uint32_t& worker_reservation_count, std::uint32_t view_count)
+      : worker_index_(worker_index), worker_reservation_count_(&worker_reservation_count, {view_count}) {
+    worker_reservation_count += view_count;
   }
 
   std::size_t worker_index_;
   std::unique_ptr<std::uint32_t, Decrement> worker_reservation_count_;
 };
 
-/// Counts the reservations of each worker. It must outlive them.
+/// Counts the reservations of each worker, that of a stereo instance twice. It must outlive them.
 class ReservationPool {
  public:
   explicit ReservationPool(std::size_t worker_count) : reservation_counts_(worker_count), capacities_(worker_count) {}
@@ -45,11 +47,11 @@ class ReservationPool {
   void set_worker_capacity(std::size_t worker_index, double capacity) { capacities_[worker_index] = capacity; }
 
   /// Uses the worker with the most spare capacity, since an instance cannot move when its cost rises.
-  [[nodiscard]] Reservation reserve_instance() {
+  [[nodiscard]] Reservation reserve_instance(std::uint32_t view_count = 1) {
     const std::size_t worker_index =
         std::ranges::max(std::views::iota(std::size_t{0}, capacities_.size()), {},
                          [&](std::size_t index) { return capacities_[index] - reservation_counts_[index]; });
-    return {worker_index, reservation_counts_[worker_index]};
+    return {worker_index, reservation_counts_[worker_index], view_count};
   }
 
  private:

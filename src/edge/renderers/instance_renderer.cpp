@@ -39,17 +39,35 @@ void InstanceRenderer::prefetch_state() const {
   }
 }
 
-void InstanceRenderer::submit_frame(TimePoint now, const Scene& scene, const FrameHeader& header, FrameNeeds needs) {
+void InstanceRenderer::add_eyes(Scene& scene) const {
+  if (record_.eyes) {
+    scene.eyes = record_.eyes->compute_views(scene.pose);
+  }
+}
+
+void InstanceRenderer::advance(Scene scene) {
+  add_eyes(scene);
+  if (inline_renderer_) {
+    inline_renderer_->advance(scene);
+  } else {
+    slot_->queue_advance(scene);
+  }
+}
+
+void InstanceRenderer::submit_frame(TimePoint now, Scene scene, const FrameHeader& header, FrameNeeds needs) {
+  add_eyes(scene);
   if (!inline_renderer_) {
     context_.encoding_pacer.record_submission(now);
     ++in_flight_count_;
     slot_->queue_frame(now, scene, header, needs);
     return;
   }
-  inline_renderer_->render(scene, context_.pixels);
-  RenderedFrame image{.pixels = context_.pixels, .is_compared = needs.is_compared};
+  const FrameFormat format = scene.get_frame_format(context_.game.get_profile().frame_format);
+  const MutableByteView pixels = MutableByteView(context_.pixels).first(format.get_frame_size());
+  inline_renderer_->render(scene, pixels);
+  RenderedFrame image{.pixels = pixels, .is_compared = needs.is_compared};
   if (needs.is_compared) {
-    context_.cosmetic_mask.assign(context_.game.get_profile().frame_format.get_luma_size(), 0);
+    context_.cosmetic_mask.assign(format.get_luma_size(), 0);
     if (inline_renderer_->write_cosmetic_mask(context_.cosmetic_mask)) {
       image.cosmetic_mask = context_.cosmetic_mask;
     }

@@ -30,24 +30,20 @@ class InstanceRenderer {
   [[nodiscard]] bool poll_readiness() { return inline_renderer_ ? inline_renderer_->is_ready() : try_attach_slot(); }
   /// False while the renderer is behind with its scenes.
   [[nodiscard]] bool can_advance() const { return inline_renderer_ || slot_->can_queue_scene(); }
-  void advance(const Scene& scene) {
-    if (inline_renderer_) {
-      inline_renderer_->advance(scene);
-    } else {
-      slot_->queue_advance(scene);
-    }
-  }
+  /// It and submit_frame() set Scene::eyes.
+  void advance(Scene scene);
   [[nodiscard]] bool are_buffers_full() const { return in_flight_count_ == frames_in_flight_max; }
   /// True if a further frame leaves a buffer, and room in the queue, for the next tick.
   [[nodiscard]] bool has_spare_buffer() const { return in_flight_count_ + 1U < frames_in_flight_max && can_advance(); }
   /// Returns false if the renderer cannot take another live tick yet.
   [[nodiscard]] bool try_accept_tick() { return inline_renderer_ || slot_->try_accept_tick(); }
   /// take_completed_frame() returns header with the image.
-  void submit_frame(TimePoint now, const Scene& scene, const FrameHeader& header, FrameNeeds needs);
+  void submit_frame(TimePoint now, Scene scene, const FrameHeader& header, FrameNeeds needs);
   [[nodiscard]] std::optional<CompletedFrame> take_completed_frame(TimePoint now);
 
  private:
   [[nodiscard]] bool try_attach_slot();
+  void add_eyes(Scene& scene) const;
 
   InstanceRecord& record_;
   WorkerContext& context_;

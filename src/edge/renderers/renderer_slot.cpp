@@ -130,7 +130,9 @@ std::optional<QueuedScene> RendererSlot::take_scene(RenderRequest& request) {
   if (scene.is_frame) {
     request.buffer_index = submitted_count_++ % buffers_.size();
     FrameBuffer& buffer = buffers_[request.buffer_index];
-    buffer.cosmetic_mask.assign(buffer.needs.is_compared ? format_.get_luma_size() : 0, 0);
+    const FrameFormat format = scene.scene.get_frame_format(format_);
+    buffer.pixels.resize(format.get_frame_size());
+    buffer.cosmetic_mask.assign(buffer.needs.is_compared ? format.get_luma_size() : 0, 0);
     request.frame = buffer.needs.has_pixels ? MutableByteView(buffer.pixels) : MutableByteView();
     request.cosmetic_mask = buffer.cosmetic_mask;
   }

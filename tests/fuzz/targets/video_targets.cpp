@@ -114,7 +114,7 @@ bool compare_signed_frames(ByteView input) {
   std::ignore = compare_signatures(format, source.signature, twin.signature);
   ComparisonResult result = compare_pair({format, SignatureThresholds{}}, source, twin, true);
   if (result.transition) {
-    result.transition->apply(1, twin.pixels);
+    result.transition->measure_flicker(1, twin.pixels);
   }
   return result.transition.has_value();
 }
