@@ -59,7 +59,8 @@ class CreaturesGame final : public Game {
                            frame_scale_ == 1 ? GameProfile{}.expected_frame_cost_us : 85 * frame_scale_ * frame_scale_,
                        .default_codec_name = "inter",
                        .has_inline_renderers = true,
-                       .has_second_rendering = true};
+                       .has_second_rendering = true,
+                       .has_stereo = true};
   creatures::Rules rules_;
 };
 

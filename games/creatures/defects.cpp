@@ -19,7 +19,9 @@ class DefectiveRenderer final : public Renderer {
       : renderer_(std::move(renderer)), defect_(std::move(defect)), format_(format) {}
 
   void advance(const Scene& scene) override { renderer_->advance(scene); }
-  void render(const Scene& scene, MutableByteView frame) override { defect_(*renderer_, scene, format_, frame); }
+  void render(const Scene& scene, MutableByteView frame) override {
+    defect_(*renderer_, scene, scene.get_frame_format(format_), frame);
+  }
   std::span<const Cue> get_cues() override { return renderer_->get_cues(); }
 
  private:

@@ -5,6 +5,7 @@
 
 #include "creatures/catch_cues.h"
 #include "creatures/exposure.h"
+#include "creatures/eye_renderer.h"
 #include "creatures/overlay.h"
 #include "creatures/particles.h"
 #include "creatures/projection.h"
@@ -88,6 +89,14 @@ class SceneRenderer final : public Renderer {
     if (!scene.is_second_rendering) {
       update_state(scene);
     }
+    for (std::uint64_t step = 0; step < serial_step_count_ * (scene.eyes ? eye_count : 1); ++step) {
+      serial_state_ = serial_state_ * serial_state_ + scene.tick;
+    }
+    cues_.update_cues(scene);
+    if (scene.eyes) {
+      draw_stereo_frame(scene, filter, frame);
+      return;
+    }
     Camera camera(scene.pose);
     if (is_unscaled_view(scene.pose)) {
       draw_tile(scene, filter, backdrop_pass_count_, frame);
@@ -102,12 +111,8 @@ class SceneRenderer final : public Renderer {
           frame);
       camera = window.get_origin();
     }
-    for (std::uint64_t step = 0; step < serial_step_count_; ++step) {
-      serial_state_ = serial_state_ * serial_state_ + scene.tick;
-    }
     filter.blend_history(camera, scene.pose.field_of_view, exposure_.get_tone_curve(), frame.data());
     draw_overlay(scene.tick, get_player_data(*scene.avatar).score, scene.pose.field_of_view, frame.data());
-    cues_.update_cues(scene);
   }
 
   std::span<const Cue> get_cues() override { return cues_.get_cues(); }
@@ -131,6 +136,17 @@ class SceneRenderer final : public Renderer {
     draw_sprites(entity_sprites, frame.data());
     filter.prefetch_history(5);
     draw_sprites(spark_sprites, frame.data());
+  }
+
+  /// It has no temporal anti-aliasing, since a perspective does not shift by whole pixels.
+  void draw_stereo_frame(const Scene& scene, const TemporalFilter& filter, MutableByteView frame) const {
+    std::uint64_t pass_count = eye_count * backdrop_pass_count_;
+    draw_eyes(
+        scene, 1,
+        [&](const Scene& tile_scene, MutableByteView tile) {
+          draw_tile(tile_scene, filter, std::exchange(pass_count, 1), tile);
+        },
+        exposure_.get_tone_curve(), frame);
   }
 
   TemporalFilter& get_second_filter() {
