@@ -7,7 +7,7 @@ find_package(twinrender 0.1 REQUIRED)
 add_executable(lanterns lanterns.cpp)
 target_link_libraries(lanterns PRIVATE twinrender::server twinrender::heap)
 
-foreach(name play play_hosted)
+foreach(name play play_hosted play_stereo)
   add_executable(${name} ${name}.c)
   target_link_libraries(${name} PRIVATE twinrender::client)
 endforeach()

@@ -49,6 +49,7 @@ static inline void handle_events(struct Ride* ride) {
     } else if (event.type == TWINRENDER_EVENT_JOIN_REFUSED) {
       printf("join refused: %s\n", event.reason);
       exit_unless(strcmp(event.reason, "incompatible") != 0, "the sites run another game or protocol version");
+      exit_unless(strcmp(event.reason, "stereo_unsupported") != 0, "the game has no stereo");
     } else if (event.type == TWINRENDER_EVENT_FRAMES_STOPPED) {
       printf("no frames: %s\n", event.reason);
     } else if (event.type == TWINRENDER_EVENT_HANDOVER_FINISHED) {

@@ -8,6 +8,7 @@
 #include "history/history_replay.h"
 #include "history/history_tables.h"
 #include "history/report_format.h"
+#include "loadgen/player_context.h"
 #include "protocol/errors.h"
 #include "runner/host_run.h"
 #include "runner/interruption.h"
@@ -52,10 +53,11 @@ int publish_report(const OutputDirectory& output, const OutputLayout& run, const
   return report.have_promises_held ? 0 : 1;
 }
 
-int execute_run(const RunOptions& options) try {
+int execute_run(const RunOptions& options, const Game& game) try {
   RunSettings settings = options.settings;
   settings.program = fs::read_symlink("/proc/self/exe");
   const Scenario scenario = load_scenario(settings.scenario_path);
+  check_stereo_support(scenario, game);
   settings.scenario_digest = compute_scenario_digest(settings.scenario_path);
   if (!options.hosts_path.empty()) {
     settings.distributed = load_distributed_settings(options);
@@ -176,7 +178,7 @@ void add_run_command(CLI::App& app, CommandContext& context) {
   command.add_option("--loadgen-threads", settings.loadgen_thread_count, "Threads of the load generator")
       ->check(CLI::Range(1, 1024));
   add_distributed_options(command, *options);
-  command.callback([options, &context] { context.exit_status = execute_run(*options); });
+  command.callback([options, &context] { context.exit_status = execute_run(*options, context.game); });
 }
 
 void add_report_command(CLI::App& app, CommandContext& context) {

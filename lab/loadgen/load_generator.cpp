@@ -204,8 +204,8 @@ std::uint64_t run_load_generator(const Scenario& scenario, const Game& game, con
   write_summary(get_summary_path(settings), summary);
   if (const auto recording = overlap_recorder.get_recording()) {
     keep_previous_file(settings.picture_path);
-    write_handover_picture(settings.picture_path, game.get_profile().frame_format, recording->rows,
-                           "Handover of player " + scenario.players[recording->player_index].id);
+    write_handover_picture(settings.picture_path, get_frame_format(scenario, game, recording->player_index),
+                           recording->rows, "Handover of player " + scenario.players[recording->player_index].id);
   } else if (!settings.picture_path.empty()) {
     fmt::print(stderr, "warning: no handover was recorded, so {} is not written\n", settings.picture_path.string());
   }

@@ -1,5 +1,6 @@
 #include "loadgen/player_context.h"
 
+#include "protocol/errors.h"
 #include "video/stream_codecs.h"
 
 namespace twinrender {
@@ -13,7 +14,24 @@ PlayerContext::PlayerContext(const Scenario& played_scenario, const Game& played
       projection(scenario.get_projection()),
       codec(create_game_codec(game, scenario.codec_name)),
       pixels(game.get_profile().frame_format.get_frame_size()) {
+  if (scenario.stereo_percent > 0) {
+    check_stereo_support(scenario, game);
+    stereo_codec = create_stereo_game_codec(game, scenario.codec_name);
+    pixels.resize(eye_count * pixels.size());
+  }
   add_sites(*sites);
+}
+
+void check_stereo_support(const Scenario& scenario, const Game& game) {
+  if (const GameProfile& profile = game.get_profile(); scenario.stereo_percent > 0 && !profile.has_stereo) {
+    throw InputError(fmt::format("stereo_percent is {}; expected 0, since {} lacks GameProfile::has_stereo",
+                                 scenario.stereo_percent, profile.name));
+  }
+}
+
+FrameFormat get_frame_format(const Scenario& scenario, const Game& game, std::size_t player_index) {
+  const FrameFormat& format = game.get_profile().frame_format;
+  return scenario.is_stereo_player(player_index) ? get_stereo_format(format) : format;
 }
 
 void PlayerContext::add_sites(const SiteList& added_sites) {

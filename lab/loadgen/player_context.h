@@ -25,6 +25,10 @@ struct PlayerCounters {
   std::uint64_t skipped_input_count = 0;
 };
 
+/// Throws InputError if scenario has stereo players and game has no stereo.
+void check_stereo_support(const Scenario& scenario, const Game& game);
+[[nodiscard]] FrameFormat get_frame_format(const Scenario& scenario, const Game& game, std::size_t player_index);
+
 /// What the simulated players of one thread share. The constructor's arguments must outlive it.
 struct PlayerContext {
   /// cluster_sites are the sites that players can reach. They correspond to the scenario's sites by id.
@@ -36,13 +40,18 @@ struct PlayerContext {
   /// Returns null if address is no site's.
   [[nodiscard]] const LinkSite* find_site(const Address& address) const;
 
+  [[nodiscard]] StreamCodec& get_codec(std::size_t player_index) const {
+    return scenario.is_stereo_player(player_index) ? *stereo_codec : *codec;
+  }
+
   const Scenario& scenario;
   const Game& game;
   std::shared_ptr<const SiteList> sites;
   HistorySink& history;
   Projection projection;
   std::unique_ptr<StreamCodec> codec;
-  AlignedBytes pixels;
+  std::unique_ptr<StreamCodec> stereo_codec;  ///< Null without stereo players.
+  AlignedBytes pixels;                        ///< Has room for any player's frame.
   BufferPool buffers;
   PlayerCounters counters;
   /// Times each decode. It is empty in virtual time, where a host is never late.

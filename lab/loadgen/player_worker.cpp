@@ -104,7 +104,7 @@ void PlayerWorker::create_players(TimePoint now) {
       options.overlap_observer = std::bind_front(&OverlapRecorder::record_snapshot, recorder, player_index);
     }
     if (!settings_.capture_directory.empty() && player_index == settings_.captured_player_index) {
-      options.codec = create_capturing_codec(*context_.codec, settings_.capture_directory);
+      options.codec = create_capturing_codec(context_.get_codec(player_index), settings_.capture_directory);
     }
     SharedSocket& socket = sockets_[slot_index % sockets_.size()];
     players_.push_back(std::make_unique<SimulatedPlayer>(context_, player_index, std::move(options), socket));

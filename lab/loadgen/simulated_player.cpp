@@ -1,5 +1,6 @@
 #include "loadgen/simulated_player.h"
 
+#include "loadgen/headset.h"
 #include "loadgen/move_payload.h"
 #include "loadgen/player_limiter.h"
 #include "loadgen/random_streams.h"
@@ -190,15 +191,20 @@ void SimulatedPlayer::join() {
 
 void SimulatedPlayer::create_client() {
   const GameProfile& profile = context_.game.get_profile();
+  const auto player_index = static_cast<std::size_t>(&player_ - context_.scenario.players.data());
   const std::optional<PlanePosition> position = link_.measure_position(client_time_ - start_time_);
   ClientSettings settings{.credentials = options_.credentials,
                           .sites = context_.sites,
                           .join_payload = encode_move(position.value_or(player_.waypoints.front().position)),
                           .compatibility_id = profile.compatibility_id,
-                          .frame_format = profile.frame_format,
+                          .frame_format = get_frame_format(context_.scenario, context_.game, player_index),
                           .refresh_interval = options_.refresh_interval,
                           .tuning = context_.scenario.client,
                           .first_packet_number = options_.first_packet_number};
+  if (context_.scenario.is_stereo_player(player_index)) {
+    settings.eyes = headset_eyes;
+  }
+  pixels_ = MutableByteView(context_.pixels).first(settings.frame_format.get_frame_size());
   if (options_.configure_client) {
     options_.configure_client(settings);
     if (settings.sites != context_.sites) {
@@ -210,8 +216,9 @@ void SimulatedPlayer::create_client() {
     client_ = std::make_unique<Client>(std::move(settings), *options_.decoders, link_sender, client_random_);
     client_->defer_video_work();
   } else {
-    client_ = std::make_unique<Client>(std::move(settings), options_.codec ? *options_.codec : *context_.codec,
-                                       link_sender, client_random_);
+    client_ = std::make_unique<Client>(std::move(settings),
+                                       options_.codec ? *options_.codec : context_.get_codec(player_index), link_sender,
+                                       client_random_);
   }
   if (context_.scenario.reprojection) {
     client_->enable_reprojection(*context_.scenario.reprojection);
@@ -235,7 +242,7 @@ void SimulatedPlayer::present_frame() {
   client_->set_pose(client_time_, head_.get_pose(client_time_));
   // A refresh that passed during a suspension shows nothing.
   if (client_time_ + options_.latch_time <= display_time_) {
-    const std::optional<PresentedFrame> frame = client_->get_frame(client_time_, display_time_, context_.pixels);
+    const std::optional<PresentedFrame> frame = client_->get_frame(client_time_, display_time_, pixels_);
     const TimePoint decoded_time = context_.read_wall_clock ? context_.read_wall_clock() : client_time_;
     if (!frame) {
       gap_evidence_.record_missed_refresh(client_time_, client_->get_pose_lead(),

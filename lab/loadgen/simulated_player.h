@@ -122,6 +122,7 @@ class SimulatedPlayer final : private DatagramSender {
   TimePoint move_time_;
   TimePoint tap_time_ = never;
   TimePoint leave_time_;
+  MutableByteView pixels_;  ///< Lies in PlayerContext::pixels.
   HeadMotion head_;
   PlayerRecorder recorder_;
   GapEvidence gap_evidence_;

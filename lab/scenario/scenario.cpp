@@ -96,6 +96,7 @@ Fault read_fault(TomlReader& reader, const Scenario& scenario, const IdentifierI
 void read_client_settings(TomlReader& reader, Scenario& scenario) {
   ClientTuning& tuning = scenario.client;
   scenario.reprojection = reader.find_enum<ViewProjection>("reprojection", view_projection_names);
+  scenario.stereo_percent = reader.find_real("stereo_percent", 0, 100).value_or(0);
   const auto read_threshold = [&](std::string_view key, float& threshold, double minimum, double maximum) {
     threshold = static_cast<float>(reader.find_real(key, minimum, maximum).value_or(threshold));
   };
@@ -193,6 +194,13 @@ PlanePosition interpolate_position(const std::vector<Waypoint>& waypoints, doubl
     return next->position;
   }
   return next == waypoints.end() ? waypoints.back().position : interpolate_position(*std::prev(next), *next, time_s);
+}
+
+bool Scenario::is_stereo_player(std::size_t player_index) const {
+  const auto count_stereo_players = [&](std::size_t count) {
+    return std::ceil(static_cast<double>(count) * stereo_percent / 100);
+  };
+  return count_stereo_players(player_index + 1) > count_stereo_players(player_index);
 }
 
 Scenario load_scenario(const std::filesystem::path& path) {

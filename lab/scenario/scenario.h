@@ -201,6 +201,7 @@ struct Scenario {
   ClientTuning client;
   /// Set if the devices reproject, as an application with a compositor does.
   std::optional<ViewProjection> reprojection;
+  double stereo_percent = 0;  ///< See is_stereo_player().
   /// The optional [edge] table. See EdgeSettings.
   std::string codec_name;
   std::uint32_t bitrate_kbit_per_s = EncoderControl{}.bitrate_kbit_per_s;
@@ -212,6 +213,8 @@ struct Scenario {
   [[nodiscard]] std::size_t estimate_frame_cost_factor() const {
     return std::size_t{frame_scale} * frame_scale * (codec_name == "h264" ? 6 : frame_scale > 1 ? 2 : 1);
   }
+  /// Spreads stereo_percent of the players evenly over their indexes, starting with the first.
+  [[nodiscard]] bool is_stereo_player(std::size_t player_index) const;
   [[nodiscard]] Projection get_projection() const { return Projection(sites.front().position); }
 };
 

@@ -130,7 +130,7 @@ class EngineRendererTest : public testing::Test {
 
   const TemporaryDirectory directory;
   const std::string process_ids_path = directory.get_path() / "process_ids";
-  const GameProfile profile{.frame_format = {64, 32}, .visible_entity_count_max = 2};
+  GameProfile profile{.frame_format = {64, 32}, .visible_entity_count_max = 2};
   const ViewPose pose{1, -2, 3, 4, 5, -6, 7};
   const Entity avatar{11, {12, -13}, {14, -15}, 16, 17, {18, 19}};
   const Entity entity{game_entity_bit | 21, {22, 23}, {24, 25}, 26, 27, {28}};
@@ -150,6 +150,29 @@ TEST_F(EngineRendererTest, a_frame_has_the_cues_that_fit_and_no_other_request_ha
   EXPECT_THAT(listener.cues, testing::ElementsAre(testing::Pair(1, data), testing::Pair(2, data)));
   renderer->advance(create_scene(7));
   EXPECT_THAT(listener.wait_for_failure(), HasSubstr("added a cue to a request that is not"));
+}
+
+TEST_F(EngineRendererTest, passes_the_eyes_and_a_stereo_frame_beside_a_mono_one) {
+  profile.has_stereo = true;
+  start_engine("echo");
+  const FrameFormat format = get_stereo_format(profile.frame_format);
+  Scene scene = create_scene(1);
+  scene.eyes = EyeViews{{{pose, {-1, 2, 3, -4}}, {{8, 9, 10, 11, 12, 13, 14}, {-5, 6, 7, -8}}}};
+  frames[2].resize(format.get_frame_size());
+  Bytes mask(format.get_luma_size());
+  renderer->submit_frame({scene, 2, frames[2], mask});
+  submit_frame(2);
+  listener.wait_for_frames(2);
+  EXPECT_EQ(read_frame<EyeViews>(format.get_frame_size() - sizeof(EyeViews), 2), scene.eyes);
+  EXPECT_EQ(std::ranges::count(mask, 1), 1);
+  EXPECT_EQ(mask.back(), 1);
+  EXPECT_EQ(read_frame<std::uint64_t>(0), 2);
+}
+
+TEST_F(EngineRendererTest, a_game_with_stereo_needs_an_engine_with_stereo) {
+  profile.has_stereo = true;
+  EXPECT_THAT([&] { start_engine("plain"); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("TWINRENDER_ENGINE_RENDERS_STEREO")));
 }
 
 TEST_F(EngineRendererTest, passes_the_most_records_of_the_largest_size) {

@@ -106,6 +106,7 @@ TEST_F(CApiArgumentsTest, reprojection_rejects_invalid_arguments) {
            twinrender_client_get_reprojection(handle, INT64_MAX, 0, &reprojection),
            twinrender_reproject_pixels(format, nullptr, buffer.data(), display.data(), buffer.size()),
            twinrender_reproject_pixels(format, &reprojection, buffer.data(), buffer.data(), buffer.size()),
+           twinrender_reproject_pixels({8, 8, false}, &reprojection, buffer.data(), &buffer[95], 96),
            twinrender_reproject_pixels(format, &reprojection, buffer.data(), display.data(), buffer.size() - 1),
        }) {
     EXPECT_EQ(result, TWINRENDER_ERROR_INVALID_ARGUMENT);

@@ -49,5 +49,6 @@ mapfile -t settings < <(build/lanterns client-settings --config cluster/cluster.
 for example in play_hosted play_surfaces; do
   "build/$example" "$(build/lanterns token issue --config cluster/cluster.toml)" "${settings[@]}"
 done
+[[ "$(build/play_stereo "$(build/lanterns token issue --config cluster/cluster.toml)" "${settings[@]}")" == *stereo_unsupported ]]
 settings[0]=1
 [[ "$(build/play "$(build/lanterns token issue --config cluster/cluster.toml)" "${settings[@]}")" == *'refused: incompatible' ]]

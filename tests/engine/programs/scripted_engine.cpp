@@ -81,7 +81,9 @@ int main(int /*argc*/, char** argv) {  // NOLINT(bugprone-exception-escape): an 
     return 1;
   }
   twinrender_engine_report_ready(
-      engine, behavior == "plain" ? 0 : TWINRENDER_ENGINE_WRITES_MASKS | TWINRENDER_ENGINE_CAN_RESET);
+      engine, behavior == "plain"
+                  ? 0
+                  : TWINRENDER_ENGINE_WRITES_MASKS | TWINRENDER_ENGINE_CAN_RESET | TWINRENDER_ENGINE_RENDERS_STEREO);
   const std::size_t frame_size =
       twinrender_engine_get_frame_format(engine).width * twinrender_engine_get_frame_format(engine).height * 3 / 2;
   std::uint64_t request_count = 0;
@@ -91,7 +93,11 @@ int main(int /*argc*/, char** argv) {  // NOLINT(bugprone-exception-escape): an 
     if (++request_count == 1) {
       handle_first_frame(behavior, memory_descriptor);
     }
-    if (request.type == TWINRENDER_REQUEST_RENDER) {
+    if (request.type == TWINRENDER_REQUEST_RENDER && request.eye_count == TWINRENDER_EYE_COUNT) {
+      // The eyes end the frame, and the mask has its last byte.
+      std::memcpy(request.frame + 2 * frame_size - sizeof request.eyes, &request.eyes, sizeof request.eyes);
+      request.cosmetic_mask[frame_size * 4 / 3 - 1] = 1;
+    } else if (request.type == TWINRENDER_REQUEST_RENDER) {
       echo_scene(request, request_count);
       request.frame[frame_size - 1] = has_been_reset ? request.frame[frame_size - 1] : 77;
     } else if (request.type == TWINRENDER_REQUEST_RENDER_AGAIN) {

@@ -1,0 +1,1 @@
+twinrender_add_test(stereo twinrender_simulator twinrender_creatures)
