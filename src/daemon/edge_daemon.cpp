@@ -119,6 +119,9 @@ class EdgeDaemon {
     log_.log_event("started", {{"address", config_.address}, {"admin_address", config_.admin_address}});
     log_resource_warnings();
     host_monitor_.set_workers(workers_);
+    if (gateway_) {
+      host_monitor_.set_gateway(*gateway_);
+    }
     node_.set_host(host_monitor_);
     feed_network_.connect_to_feed_nodes(cluster_, config_, node_.get_feed());
     wait_for_signal();

@@ -39,6 +39,7 @@ HostSample HostMonitor::take_sample() const {
   const std::deque<WorkerLoop>& workers = *workers_;
   HostSample sample{
       .cpu_time = read_cpu_time(),
+      .gateway_time = gateway_ != nullptr ? gateway_->get_relay_time() : Duration{},
       .handshake_time = workers.front().get_handshake_time(),
       .core_count = core_count_,
       .link_bytes_per_s = payload_bytes_per_mbit * link_mbit_per_s_.value_or(std::numeric_limits<double>::infinity())};

@@ -5,6 +5,7 @@
 #include "daemon/cluster_config.h"
 #include "daemon/renderer_threads.h"
 #include "daemon/worker_loop.h"
+#include "gateway/gateway_thread.h"
 
 namespace twinrender {
 
@@ -15,6 +16,8 @@ class HostMonitor final : public EdgeHost {
 
   /// Precedes the calls of EdgeHost's functions, which workers outlives.
   void set_workers(std::deque<WorkerLoop>& workers) { workers_ = &workers; }
+  /// The same, for an edge that accepts browsers.
+  void set_gateway(const GatewayThread& gateway) { gateway_ = &gateway; }
 
   /// Reads the CPU affinity, the quota and the memory again. It may block, and may run on any thread.
   void reload_limits();
@@ -32,6 +35,7 @@ class HostMonitor final : public EdgeHost {
 
  private:
   std::deque<WorkerLoop>* workers_ = nullptr;
+  const GatewayThread* gateway_ = nullptr;
   std::atomic<double> core_count_;
   std::optional<double> link_mbit_per_s_;
   RendererThreads renderer_threads_;

@@ -42,7 +42,8 @@ inline WorkTotals sum_work(const std::vector<WorkTotals>& worker_work) {
 /// See EdgeHost.
 struct HostSample {
   // Totals since the start, or during an interval.
-  Duration cpu_time{};  ///< Of the whole process.
+  Duration cpu_time{};      ///< Of the whole process.
+  Duration gateway_time{};  ///< The part that one thread takes to relay the browsers' datagrams.
   Duration handshake_time{};
   std::uint64_t receive_drop_count = 0;
   /// The part of WorkTotals::sent_byte_count that did not fit the kernel's queues.

@@ -39,6 +39,17 @@ TEST_F(CapacityEstimation, fills_utilization_max_at_the_measured_cost) {
   EXPECT_TRUE(estimator.get_estimate().is_saturated);
 }
 
+TEST_F(CapacityEstimation, is_limited_by_the_gateway_only_while_browsers_load_it) {
+  host.gateway_time = sample_interval / 2;
+  record_load(1s, 100, 10us);
+  EXPECT_NEAR(get_capacity(), 190, 1);
+  EXPECT_EQ(estimator.get_estimate().limit_name, "gateway");
+
+  host.gateway_time = {};
+  record_load(1s, 100, 10us);
+  EXPECT_EQ(get_capacity(), 1583U);
+}
+
 TEST_F(CapacityEstimation, is_limited_by_max_sessions) {
   estimator = {EdgeSettings{.max_sessions = 100}, GameProfile{}};
   record_load(1s, 90, 100us);

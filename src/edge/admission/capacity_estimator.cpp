@@ -32,6 +32,7 @@ CapacityEstimator::CapacityEstimator(const EdgeSettings& settings, const GamePro
       worker_count_(static_cast<double>(settings.worker_count)),
       is_enabled_(settings.is_admission_enabled),
       worker_time_(get_expected_worker_cost_s(settings, profile), worker_count_, settings.utilization_max),
+      gateway_time_(0, 1, settings.utilization_max),
       cpu_time_(get_expected_frame_cost_s(settings, profile), HostSample{}.core_count, settings.utilization_max),
       device_time_(1e-6 * profile.expected_device_cost_us, 1, settings.utilization_max),
       egress_(datagram_size_max, HostSample{}.link_bytes_per_s, settings.utilization_max) {}
@@ -44,6 +45,7 @@ void CapacityEstimator::record_sample(const LoadSample& sample, double allowed_c
     return to_seconds(std::max(time - host.handshake_time, Duration{}));
   };
   worker_time_.record_usage(sample, exclude_handshakes(work.busy_time), worker_count_);
+  gateway_time_.record_usage(sample, to_seconds(host.gateway_time), 1);
   stated_core_count_ = host.core_count;
   const RendererWork& renderers = sample.renderer_work;
   cpu_time_.record_usage(
@@ -79,8 +81,9 @@ CapacityEstimate CapacityEstimator::get_estimate() const {
   CapacityEstimate estimate{.instance_count_max = configured_count,
                             .peak_cost_instance_count_max = configured_count,
                             .limit_name = "max_sessions"};
-  for (const auto& [name, resource] : {std::pair{"workers", &worker_time_}, std::pair{"cpu", &cpu_time_},
-                                       std::pair{"device", &device_time_}, std::pair{"egress", &egress_}}) {
+  for (const auto& [name, resource] :
+       {std::pair{"workers", &worker_time_}, std::pair{"gateway", &gateway_time_}, std::pair{"cpu", &cpu_time_},
+        std::pair{"device", &device_time_}, std::pair{"egress", &egress_}}) {
     const bool is_quota = resource == &cpu_time_ && stated_core_count_ < worker_count_;
     const double peak_count = resource->get_peak_cost_instance_count_max() * (is_quota ? quota_arrival_share : 1);
     const double count = resource->get_instance_count_max();

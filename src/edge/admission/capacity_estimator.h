@@ -20,7 +20,7 @@ struct CapacityEstimate {
   bool is_saturated = false;
   /// The instances at the full frame rate that the resources carry with half the slack that utilization_max leaves.
   double overload_instance_count_max = std::numeric_limits<double>::infinity();
-  /// What limits instance_count_max: "max_sessions", "workers", "cpu", "device", "memory" or "egress".
+  /// What limits instance_count_max: "max_sessions", "workers", "gateway", "cpu", "device", "memory" or "egress".
   std::string_view limit_name;
   /// No request is admitted from this count on, because no single worker has room. It sheds nobody.
   std::uint32_t placeable_instance_count_max = std::numeric_limits<std::uint32_t>::max();
@@ -64,8 +64,8 @@ class CapacityEstimator {
   [[nodiscard]] const ResourceEstimator& get_cpu_time() const { return cpu_time_; }
   /// Returns how many instances the resources that all workers share can serve at utilization_max.
   [[nodiscard]] double count_shared_resource_instances() const {
-    return std::min(
-        {cpu_time_.get_instance_count_max(), device_time_.get_instance_count_max(), egress_.get_instance_count_max()});
+    return std::min({gateway_time_.get_instance_count_max(), cpu_time_.get_instance_count_max(),
+                     device_time_.get_instance_count_max(), egress_.get_instance_count_max()});
   }
   /// See EdgeNode::get_handshake_load().
   [[nodiscard]] double get_handshake_load() const;
@@ -78,6 +78,7 @@ class CapacityEstimator {
   bool is_enabled_;
   /// Wall-clock time, so it includes the time that other processes or tenants take from a busy worker.
   ResourceEstimator worker_time_;
+  ResourceEstimator gateway_time_;
   /// Of the process and the sessions' renderers outside it, without the pool's loads.
   ResourceEstimator cpu_time_;
   ResourceEstimator device_time_;
