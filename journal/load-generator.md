@@ -103,3 +103,26 @@ for 7415513, whose threads have 143 players instead of 222. The p99 lag is 1.9 m
 decodes was 33 ms in two of seven runs and otherwise 17 ms, as it always was for 7415513.
 
 With [the other changes](edge-speed.md#reaching-13-times), a core plays about 1.45 times the players of 7415513, which meets the target.
+
+## Decoding on time
+
+A device asks for its frame 2 ms before the refresh. With an interval of 1.5 ms, a timer resolution of 0.13 ms and passes of up to 1 ms,
+0.3% of the frames were decoded after it. A handover's window has about 120 refreshes, so the p99 freeze with late decodes is 0 only below about 0.01%.
+
+Each row has the runs of 2,000 players for 20 s on 32 idle Zen 3 cores. The machine's speed drifted by about 10% between them.
+
+| Interval | Late decodes | p99 freeze with them | Players per generator core |
+| --- | --- | --- | --- |
+| 1.5 ms | 0.30% | 17 ms | 505 |
+| 1 ms | 0.011% | 0 | 509 |
+| **0.75 ms** | 0.002% | 0 | 468 |
+| The same with a time slice of 0.3 ms (`sched_setattr`) | 0.008% | 0 | 524 |
+| 0.5 ms | 0.001%, 0.019% | 0, **17 ms** | 427, 454 |
+| The same with the short time slice | 0.031%, 0.004% | **17 ms**, 0 | 439, 436 |
+| 0.25 ms | 0.002% | 0 | 415 |
+
+Below 0.75 ms, the interval no longer decides. Both runs that missed had a wake-up that came over 2 ms late, and one stall of 15 ms of one
+thread delays enough frames for the p99. The short time slice halved the wake-ups that were over 0.25 ms late, did nothing against those stalls, and was not kept.
+
+Not built: running each client ahead of the wall clock by its link's least delay, which is exact, since no datagram can arrive sooner. It would need no
+more wake-ups, but would decode a frame before it has passed the link, so the figure would no longer show that 2 ms suffice.

@@ -11,9 +11,11 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-/// A wake-up costs more than a frame. An uplink datagram waits for half of this on average, and a longer interval would
-/// decode frames after their refreshes. See journal/load-generator.md.
-constexpr Duration poll_interval = device_latch_time * 3 / 4;
+/// A device's request for a frame waits for up to this long, and then for the rest of its pass. Both, and a late
+/// wake-up, must fit into device_latch_time. A shorter interval only costs wake-ups. See journal/load-generator.md.
+constexpr Duration poll_interval = device_latch_time * 3 / 8;
+/// A late worker catches up in steps of this length, so that it keeps reading its sockets.
+constexpr Duration step_duration_max = 3ms;
 /// At this ratio a receive buffer of 4 MiB outlasts a stall of about 200 ms.
 constexpr std::size_t players_per_socket = 256;
 constexpr std::size_t socket_count_max = 16;
@@ -61,8 +63,7 @@ LoadGeneratorStatistics PlayerWorker::play_scenario(const std::stop_token& stop_
     }
     create_players(poll_time);
     receive_datagrams();
-    // A late worker catches up in steps, so that it keeps reading its sockets.
-    const TimePoint step_time = std::min<TimePoint>(poll_time, event_timers_.get_time() + 2 * poll_interval);
+    const TimePoint step_time = std::min<TimePoint>(poll_time, event_timers_.get_time() + step_duration_max);
     run_events(step_time);
     send_datagrams();
     if (relay_) {
