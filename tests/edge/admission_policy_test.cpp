@@ -113,6 +113,23 @@ TEST(Reservation, uses_the_worker_with_the_most_spare_capacity) {
   }
 }
 
+TEST(Reservation, fills_each_worker_to_half_before_the_next_while_frames_are_cheap) {
+  ReservationPool pool(3);
+  std::vector<Reservation> reservations;
+  const auto reserve_instances = [&](int count) {
+    for (; count > 0; --count) {
+      reservations.push_back(pool.reserve_instance());
+    }
+    return std::array{pool.get_reservation_count(0), pool.get_reservation_count(1), pool.get_reservation_count(2)};
+  };
+  for (const std::size_t worker_index : {0, 1, 2}) {
+    pool.set_worker_capacity(worker_index, 400);
+  }
+  EXPECT_EQ(reserve_instances(200), (std::array<std::size_t, 3>{200, 0, 0}));
+  EXPECT_EQ(reserve_instances(250), (std::array<std::size_t, 3>{200, 200, 50}));
+  EXPECT_EQ(reserve_instances(300), (std::array<std::size_t, 3>{250, 250, 250}));
+}
+
 TEST(AdmissionKnownIssue, overflow_joins_leave_room_for_a_recovery) {
   TestSite site(200);
   site.policy.claim_headroom(site.now, AttemptKind::join);

@@ -61,17 +61,17 @@ TEST(SiteAdmission, places_no_instance_on_a_worker_that_is_blocked_in_the_game) 
     return statistics.blocked_worker_count;
   };
   ReservationPool& pool = table.get_reservation_pool();
-  const Reservation resident = pool.reserve_instance();
-  Counter& transitions = workers.get_worker(1 - resident.get_worker_index()).get_counters().game_call_transitions;
-
   EXPECT_EQ(count_blocked_workers(10), 0U);
+  const std::size_t preferred_index = pool.reserve_instance().get_worker_index();
+  Counter& transitions = workers.get_worker(preferred_index).get_counters().game_call_transitions;
+
   transitions.add(1);
   EXPECT_EQ(count_blocked_workers(2), 0U);
   EXPECT_EQ(count_blocked_workers(1), 1U);
-  EXPECT_EQ(pool.reserve_instance().get_worker_index(), resident.get_worker_index());
+  EXPECT_NE(pool.reserve_instance().get_worker_index(), preferred_index);
   transitions.add(1);
   EXPECT_EQ(count_blocked_workers(1), 0U);
-  EXPECT_NE(pool.reserve_instance().get_worker_index(), resident.get_worker_index());
+  EXPECT_EQ(pool.reserve_instance().get_worker_index(), preferred_index);
 }
 
 }  // namespace

@@ -46,15 +46,28 @@ class ReservationPool {
   /// capacity is a finite instance count.
   void set_worker_capacity(std::size_t worker_index, double capacity) { capacities_[worker_index] = capacity; }
 
-  /// Uses the worker with the most spare capacity, since an instance cannot move when its cost rises.
+  /// While frames are cheap, it fills one worker to packed_capacity_ratio before it uses the next, because the wake-ups
+  /// of another worker would cost more than its frames. Otherwise it uses the worker with the most spare capacity,
+  /// since an instance cannot move when its cost rises. See journal/edge-speed.md.
   [[nodiscard]] Reservation reserve_instance(std::uint32_t view_count = 1) {
+    const auto indexes = std::views::iota(std::size_t{0}, capacities_.size());
+    const auto packed_index = std::ranges::find_if(indexes, [&](std::size_t index) {
+      return capacities_[index] >= packed_capacity_min &&
+             reservation_counts_[index] < packed_capacity_ratio * capacities_[index];
+    });
     const std::size_t worker_index =
-        std::ranges::max(std::views::iota(std::size_t{0}, capacities_.size()), {},
-                         [&](std::size_t index) { return capacities_[index] - reservation_counts_[index]; });
+        packed_index != indexes.end() ? *packed_index : std::ranges::max(indexes, {}, [&](std::size_t index) {
+          return capacities_[index] - reservation_counts_[index];
+        });
     return {worker_index, reservation_counts_[worker_index], view_count};
   }
 
  private:
+  /// A worker with this capacity takes about 120 µs per frame, the cost of two wake-ups.
+  static constexpr double packed_capacity_min = 128;
+  /// A packed worker still carries its instances if their cost doubles.
+  static constexpr double packed_capacity_ratio = 0.5;
+
   std::vector<std::uint32_t> reservation_counts_;
   std::vector<double> capacities_;
 };
