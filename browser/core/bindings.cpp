@@ -9,7 +9,7 @@
 #include "runtime/address_text.h"
 #include "sdk/settings_conversion.h"
 #include "twinrender/client_host.h"
-#include "twinrender/client_reprojection.h"
+#include "twinrender/client_stereo.h"
 
 namespace twinrender {
 namespace {
@@ -65,6 +65,32 @@ val convert_pose(const twinrender_pose& pose) {
                         {"east", val(pose.east_mm / 1000.0)},
                         {"north", val(pose.north_mm / 1000.0)},
                         {"up", val(pose.up_mm / 1000.0)}});
+}
+
+twinrender_eye read_eye(const val& eye) {
+  // A value beyond the range must stay invalid.
+  const auto read_field = [](const val& object, const char* name, double scale) {
+    const double value = std::round(object[name].as<double>() * scale);
+    return std::abs(value) <= INT16_MAX ? static_cast<std::int16_t>(value) : std::int16_t{INT16_MAX};
+  };
+  const val borders = eye["fieldOfView"];
+  return {read_field(eye, "right", 1000),
+          read_field(eye, "up", 1000),
+          read_field(eye, "forward", 1000),
+          read_field(eye, "yaw", angle_per_degree),
+          read_field(eye, "pitch", angle_per_degree),
+          read_field(eye, "roll", angle_per_degree),
+          {read_field(borders, "left", angle_per_degree), read_field(borders, "right", angle_per_degree),
+           read_field(borders, "up", angle_per_degree), read_field(borders, "down", angle_per_degree)}};
+}
+
+val convert_eye_view(const twinrender_eye_view& view) {
+  const auto [left, right, up, down] = view.field_of_view;
+  return create_object({{"pose", convert_pose(view.pose)},
+                        {"fieldOfView", create_object({{"left", val(left / angle_per_degree)},
+                                                       {"right", val(right / angle_per_degree)},
+                                                       {"up", val(up / angle_per_degree)},
+                                                       {"down", val(down / angle_per_degree)}})}});
 }
 
 struct BrowserRandom final : RandomSource {
@@ -161,6 +187,10 @@ class Core {
   void set_latency_budget(double budget_ms) {
     check_result(twinrender_client_set_latency_budget(client_, to_nanoseconds(budget_ms)));
   }
+  void set_eyes(const val& left, const val& right) {
+    eyes_ = {read_eye(left), read_eye(right)};
+    check_result(twinrender_client_set_eyes(client_, eyes_->data()));
+  }
   void set_decoder_count_max(std::uint32_t count) {
     check_result(twinrender_client_set_decoder_count_max(client_, count));
   }
@@ -168,7 +198,7 @@ class Core {
   val get_frame(double display_time_ms) {
     const std::int64_t time_ns = to_nanoseconds(display_time_ms);
     twinrender_frame frame{};
-    twinrender_surface surface{.luma_gain = 1};
+    twinrender_surface surface{.luma_gain = 1, .right_eye_luma_gain = 1};
     if (!check_result(pixels_.empty()
                           ? twinrender_client_get_surface(client_, time_ns, &surface, &frame)
                           : twinrender_client_get_frame(client_, time_ns, pixels_.data(), pixels_.size(), &frame))) {
@@ -178,11 +208,14 @@ class Core {
                                                     : val(typed_memory_view(pixels_.size(), pixels_.data()))},
                           {"lumaGain", val(surface.luma_gain)},
                           {"lumaOffset", val(surface.luma_offset)},
+                          {"rightEyeLumaGain", val(surface.right_eye_luma_gain)},
+                          {"rightEyeLumaOffset", val(surface.right_eye_luma_offset)},
                           {"tick", val(frame.tick)},
                           {"stateTick", val(frame.state_tick)},
                           {"inputSequence", val(frame.input_sequence)},
                           {"epoch", val(frame.epoch)},
                           {"pose", convert_pose(frame.pose)},
+                          {"eyeViews", get_eye_views(frame.pose)},
                           {"poseTimeMs", val(to_milliseconds(frame.pose_time_ns))},
                           {"receiveTimeMs", val(to_milliseconds(frame.receive_time_ns))},
                           {"siteId", convert_text(frame.site_id)},
@@ -193,9 +226,10 @@ class Core {
     check_result(twinrender_client_enable_reprojection(client_, static_cast<twinrender_projection>(projection)));
   }
 
-  val get_reprojection(double display_time_ms) {
+  val get_reprojection(double display_time_ms, std::uint32_t view_index) {
     twinrender_reprojection reprojection;
-    if (!check_result(twinrender_client_get_reprojection(client_, to_nanoseconds(display_time_ms), 0, &reprojection))) {
+    if (!check_result(
+            twinrender_client_get_reprojection(client_, to_nanoseconds(display_time_ms), view_index, &reprojection))) {
       return val::null();
     }
     return create_object({{"matrix", val::array(std::begin(reprojection.matrix), std::end(reprojection.matrix))},
@@ -250,6 +284,14 @@ class Core {
     return true;
   }
 
+  val get_eye_views(const twinrender_pose& pose) {
+    std::array<twinrender_eye_view, TWINRENDER_EYE_COUNT> views{};
+    if (!eyes_ || !check_result(twinrender_get_eye_views(eyes_->data(), &pose, views.data()))) {
+      return val::null();
+    }
+    return val::array(std::vector{convert_eye_view(views[0]), convert_eye_view(views[1])});
+  }
+
   val take_cues() {
     val cues = val::array();
     for (twinrender_cue cue; check_result(twinrender_client_poll_cue(client_, &cue));) {
@@ -290,6 +332,7 @@ class Core {
   val host_;
   twinrender_client* client_ = nullptr;
   SessionCredentials credentials_;
+  std::optional<std::array<twinrender_eye, TWINRENDER_EYE_COUNT>> eyes_;
   Bytes pixels_;  ///< Empty with surfaces.
 };
 
@@ -307,6 +350,7 @@ EMSCRIPTEN_BINDINGS(twinrender) {
       .function("setPosition", &Core::set_position)
       .function("setRefreshRate", &Core::set_refresh_rate)
       .function("setLatencyBudget", &Core::set_latency_budget)
+      .function("setEyes", &Core::set_eyes)
       .function("setDecoderCountMax", &Core::set_decoder_count_max)
       .function("getFrame", &Core::get_frame)
       .function("enableReprojection", &Core::enable_reprojection)

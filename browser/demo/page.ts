@@ -1,7 +1,18 @@
 // A page for the bundled game.
-import { Client, ClientError, type ClientEvent, type ConnectOptions, type Frame, FrameView } from "../src/index.js";
+import {
+  Client,
+  ClientError,
+  type ClientEvent,
+  type ConnectOptions,
+  type Frame,
+  FrameView,
+  readEyes,
+  readHeadPose,
+} from "../src/index.js";
 import { Avatar, encodeTap } from "./avatar.js";
 import { drawMap } from "./city_map.js";
+import { Connection } from "./connection.js";
+import { Headset, type HeadsetRefresh } from "./headset.js";
 import { fieldOfViewDegrees, LookControls } from "./look_controls.js";
 import { enableSound, playCatch } from "./sound.js";
 
@@ -27,12 +38,19 @@ function setText(id: string, text: string | number): void {
   }
 }
 
+function describeError(error: unknown): string {
+  return error instanceof Error ? error.message : String(error);
+}
+
 class Game {
   readonly #canvas = getElement("view", HTMLCanvasElement);
   readonly #rideButton = getElement("ride", HTMLButtonElement);
+  readonly #headsetButton = getElement("headset", HTMLButtonElement);
   readonly #view = new FrameView(this.#canvas);
   readonly #look = new LookControls(this.#canvas, (yaw) => this.#tap(yaw));
   #pendingTap: { sequence: bigint; timeMs: number } | null = null;
+  /** From the click on the button until a mono client has replaced the stereo one. */
+  #isInHeadset = false;
   #catchCount = 0;
   #handoverCount = 0;
   #freezeMaxMs = 0;
@@ -41,12 +59,16 @@ class Game {
   #panelTimeMs = -Infinity;
 
   constructor(
-    readonly client: Client,
+    readonly connection: Connection,
     readonly avatar: Avatar,
   ) {
     this.#rideButton.onclick = () => {
       avatar.rideToNextSite();
       this.#moveTimeMs = -Infinity;
+    };
+    void Headset.isSupported().then((isSupported) => (this.#headsetButton.hidden = !isSupported));
+    this.#headsetButton.onclick = () => {
+      this.#playInHeadset().catch((error: unknown) => setText("hint", `Cannot play in VR: ${describeError(error)}`));
     };
     const motionButton = getElement("motion", HTMLButtonElement);
     motionButton.hidden = !("DeviceOrientationEvent" in window && matchMedia("(pointer: coarse)").matches);
@@ -56,15 +78,68 @@ class Game {
   }
 
   handleRefresh(timeMs: number): void {
-    const { client, avatar } = this;
+    if (this.#isInHeadset) {
+      return;
+    }
+    const { client } = this.connection;
     const displayTimeMs = timeMs + displayDelayMs;
     client.setPose({ yaw: this.#look.yaw, pitch: this.#look.pitch, fieldOfView: fieldOfViewDegrees });
     const frame = client.getFrame(displayTimeMs);
     if (frame !== null) {
+      this.#view.setFrame(frame);
       this.#handleFrame(frame, displayTimeMs);
     }
     this.#view.draw(client.getReprojection(displayTimeMs)?.matrix);
-    for (let event; (event = client.pollEvent());) {
+    this.#finishRefresh(timeMs);
+  }
+
+  /** The trigger catches what the head faces, and the grip rides to the next site. */
+  async #playInHeadset(): Promise<void> {
+    const headset = await Headset.start();
+    headset.session.addEventListener("select", () => this.#tap(this.#look.yaw));
+    headset.session.addEventListener("squeeze", () => this.#rideButton.click());
+    const monoClient = this.connection.client;
+    const state: { connect?: Promise<void> } = {};
+    this.#isInHeadset = true;
+    try {
+      await headset.runRefreshes((refresh) => {
+        if (state.connect === undefined) {
+          state.connect = this.#replaceClient(readEyes(refresh.pose));
+          state.connect.catch(() => headset.session.end());
+        } else if (this.connection.client !== monoClient) {
+          this.#handleHeadsetRefresh(headset, refresh);
+        }
+      });
+      await state.connect;
+    } finally {
+      await this.#replaceClient().finally(() => (this.#isInHeadset = false));
+    }
+  }
+
+  async #replaceClient(eyes?: ConnectOptions["eyes"]): Promise<void> {
+    await this.connection.replaceClient(eyes);
+    this.#pendingTap = null;
+    this.#moveTimeMs = -Infinity;
+  }
+
+  #handleHeadsetRefresh(headset: Headset, { timeMs, pose }: HeadsetRefresh): void {
+    const { client } = this.connection;
+    // The pose that WebXR has predicted for this refresh counts as the present one, so the refresh does too.
+    const frame = client.getFrame(timeMs);
+    if (frame !== null) {
+      headset.view.setFrame(frame);
+      this.#handleFrame(frame, timeMs + displayDelayMs);
+    }
+    const headPose = readHeadPose(pose);
+    this.#look.yaw = headPose.yaw;
+    client.setPose(headPose);
+    headset.drawEyes(client, pose);
+    this.#finishRefresh(timeMs);
+  }
+
+  #finishRefresh(timeMs: number): void {
+    const { connection, avatar } = this;
+    for (let event; (event = connection.pollEvent());) {
       this.#handleEvent(event);
     }
 
@@ -76,7 +151,7 @@ class Game {
     if (timeMs - this.#moveTimeMs >= moveIntervalMs || wasRiding !== avatar.isRiding) {
       this.#moveTimeMs = timeMs;
       this.#trySendInput(avatar.encodeMove());
-      client.setPosition(...avatar.geoPosition);
+      connection.client.setPosition(...avatar.geoPosition);
     }
     if (timeMs - this.#panelTimeMs >= panelIntervalMs) {
       this.#panelTimeMs = timeMs;
@@ -85,7 +160,6 @@ class Game {
   }
 
   #handleFrame(frame: Frame, displayTimeMs: number): void {
-    this.#view.setFrame(frame);
     setText("notice", "");
     if (this.#pendingTap !== null && frame.inputSequence >= this.#pendingTap.sequence) {
       setText("latency", `${Math.round(displayTimeMs - this.#pendingTap.timeMs)} ms`);
@@ -122,7 +196,7 @@ class Game {
 
   #trySendInput(payload: Uint8Array): bigint | null {
     try {
-      return this.client.sendInput(payload);
+      return this.connection.client.sendInput(payload);
     } catch (error) {
       if (error instanceof ClientError && ["queue_full", "session_closed"].includes(error.code)) {
         return null;
@@ -133,12 +207,13 @@ class Game {
 
   #drawPanels(): void {
     const { avatar } = this;
-    const status = this.client.getStatus();
+    const status = this.connection.client.getStatus();
     const siteIds = [status.servingSiteId, status.destinationSiteId].filter((id) => id !== "");
     setText("site", status.servingSiteId === "" ? "Connecting…" : `● ${[...new Set(siteIds)].join(" → ")}`);
     getElement("site", HTMLElement).classList.toggle("switching", status.destinationSiteId !== "");
     setText("ride", `${avatar.isRiding ? "Riding" : "Ride"} to ${avatar.destination.id}`);
     this.#rideButton.disabled = avatar.isRiding || status.servingSiteId === "";
+    this.#headsetButton.disabled = this.#isInHeadset || status.servingSiteId === "";
     drawMap(getElement("map", HTMLCanvasElement), avatar, this.#look.yaw, status);
   }
 }
@@ -152,20 +227,21 @@ async function play(): Promise<never> {
   const avatar = new Avatar(options.settings.sites);
   const { width, height } = options.settings.frame_format;
   Object.assign(getElement("view", HTMLCanvasElement), { width, height });
-  const client = await Client.connect({ ...options, joinPayload: avatar.encodeMove(), projection: "equirectangular" });
-  window.onpagehide = () => client.close();
+  Object.assign(options, { joinPayload: avatar.encodeMove(), projection: "equirectangular" });
+  const connection = new Connection(options, await Client.connect(options));
+  window.onpagehide = () => connection.close();
   try {
-    const game = new Game(client, avatar);
+    const game = new Game(connection, avatar);
     for (;;) {
       game.handleRefresh(await new Promise(requestAnimationFrame));
     }
   } finally {
-    client.close();
+    connection.close();
   }
 }
 
 play().catch((error: unknown) => {
-  setText("notice", `Cannot play: ${error instanceof Error ? error.message : String(error)}`);
+  setText("notice", `Cannot play: ${describeError(error)}`);
   setText("site", "Disconnected");
   setText("ride", "Reconnect");
   Object.assign(getElement("ride", HTMLButtonElement), { disabled: false, onclick: () => location.reload() });

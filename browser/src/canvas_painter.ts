@@ -6,13 +6,15 @@ import type { Frame } from "./types.js";
  */
 export class CanvasPainter {
   #image: VideoFrame | null = null;
+  #viewCount = 1;
   #filter = "none";
 
   constructor(readonly context: CanvasRenderingContext2D) {}
 
-  setFrame({ image, lumaGain, lumaOffset }: Frame): void {
+  setFrame({ image, lumaGain, lumaOffset, eyeViews }: Frame): void {
     this.#image?.close();
     this.#image = image;
+    this.#viewCount = eyeViews?.length ?? 1;
     // The two filters map a value from 0 to 1 to contrast * (brightness * value - 0.5) + 0.5.
     const contrast = 1 - (2 * lumaOffset) / 255;
     this.#filter =
@@ -29,7 +31,8 @@ export class CanvasPainter {
     context.globalCompositeOperation = this.#image.format === "I420A" ? "copy" : "source-over";
     context.filter = this.#filter;
     context.setTransform(new DOMMatrix().scale(width, height).multiply(linearizeAtCenter(matrix).inverse()));
-    context.drawImage(this.#image, 0, 0, 1, 1);
+    const { displayWidth, displayHeight } = this.#image;
+    context.drawImage(this.#image, 0, 0, displayWidth, displayHeight / this.#viewCount, 0, 0, 1, 1);
   }
 }
 

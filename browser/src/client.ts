@@ -8,6 +8,7 @@ import {
   type ClientEvent,
   errorCodes,
   eventTypes,
+  type Eye,
   type Frame,
   type Pose,
   projections,
@@ -24,6 +25,8 @@ export interface ConnectOptions {
   joinPayload?: Uint8Array;
   /** That of the game's renderer. It enables getReprojection(), and frames get a wider field of view. */
   projection?: (typeof projections)[number];
+  /** Makes the session a stereo one, whose projection is always a perspective. See readEyes(). */
+  eyes?: readonly [left: Eye, right: Eye];
 }
 
 /** A backlog of software decodes continues in a later task, so that it does not delay a refresh. */
@@ -68,12 +71,12 @@ export class Client {
   }
 
   private constructor(
-    { settings, credentials, joinPayload = new Uint8Array(), projection }: ConnectOptions,
+    { settings, credentials, joinPayload = new Uint8Array(), projection, eyes }: ConnectOptions,
     module: CoreModule,
     certificate: RTCCertificate,
     decoderWorker: Worker | null,
   ) {
-    this.#format = settings.frame_format;
+    this.#format = { ...settings.frame_format, height: settings.frame_format.height * (eyes ? 2 : 1) };
     this.#fingerprints = settings.certificate_fingerprints;
     this.#core = new module.Core({
       sendDatagram: (ip, port, datagram) => this.#transport.send(ip, port, datagram),
@@ -97,8 +100,13 @@ export class Client {
       },
     );
     try {
-      this.#callCore((core) => core.connect(settings, credentials, joinPayload, decoderWorker !== null));
+      const coreSettings = { ...settings, frame_format: this.#format };
+      this.#callCore((core) => core.connect(coreSettings, credentials, joinPayload, decoderWorker !== null));
       this.#getFingerprint();
+      if (eyes !== undefined) {
+        const defaults = { up: 0, forward: 0, yaw: 0, pitch: 0, roll: 0 };
+        this.#callCore((core) => core.setEyes({ ...defaults, ...eyes[0] }, { ...defaults, ...eyes[1] }));
+      }
       if (projection !== undefined) {
         this.#callCore((core) => core.enableReprojection(projections.indexOf(projection) + 1));
       }
@@ -113,9 +121,12 @@ export class Client {
     return this.#callCore((core) => core.sendInput(payload));
   }
 
-  /** Call it at least once per refresh. Each frame is rendered with the pose predicted for its display time. */
-  setPose(pose: Partial<Pose> & Pick<Pose, "fieldOfView">, sampleTimeMs = performance.now()): void {
-    const fullPose = { yaw: 0, pitch: 0, roll: 0, east: 0, north: 0, up: 0, ...pose };
+  /**
+   * Call it at least once per refresh. Each frame is rendered with the pose predicted for its display time. fieldOfView
+   * defaults to 90 and is ignored in stereo, and the other fields default to 0.
+   */
+  setPose(pose: Partial<Pose>, sampleTimeMs = performance.now()): void {
+    const fullPose = { yaw: 0, pitch: 0, roll: 0, fieldOfView: 90, east: 0, north: 0, up: 0, ...pose };
     if (!Object.values(fullPose).every(Number.isFinite)) {
       throw new ClientError("invalid_argument", "every field of pose must be a finite number");
     }
@@ -167,8 +178,8 @@ export class Client {
   }
 
   /** Call it at every refresh, after setPose() and getFrame(). It is null before the first frame. */
-  getReprojection(displayTimeMs: number): Reprojection | null {
-    return this.#callCore((core) => core.getReprojection(displayTimeMs));
+  getReprojection(displayTimeMs: number, eyeIndex: 0 | 1 = 0): Reprojection | null {
+    return this.#callCore((core) => core.getReprojection(displayTimeMs, eyeIndex));
   }
 
   /** Takes the oldest event. The client keeps the newest 4096. */

@@ -1,5 +1,5 @@
 // The interface of core/bindings.cpp. A Uint8Array from the core is valid only until the core's next step.
-import type { ClientEvent, Frame, Pose, Reprojection, Settings, Status } from "./types.js";
+import type { ClientEvent, Eye, Frame, Pose, Reprojection, Settings, Status } from "./types.js";
 
 export interface IceParameters {
   usernameFragment: string;
@@ -29,11 +29,12 @@ export interface Core {
   setPosition(latitude: number, longitude: number): void;
   setRefreshRate(rateHz: number): void;
   setLatencyBudget(budgetMs: number): void;
+  setEyes(left: Required<Eye>, right: Required<Eye>): void;
   setDecoderCountMax(count: number): void;
   /** The image is a surface or pixels. */
   getFrame(displayTimeMs: number): (Omit<Frame, "image"> & { image: number | Uint8Array }) | null;
   enableReprojection(projection: number): void;
-  getReprojection(displayTimeMs: number): Reprojection | null;
+  getReprojection(displayTimeMs: number, viewIndex: number): Reprojection | null;
   pollEvent(): (Omit<ClientEvent, "type"> & { type: number }) | null;
   getStatus(): Status;
   reportDecoderReady(decoderId: number): void;

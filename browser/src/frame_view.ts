@@ -29,8 +29,16 @@ export class FrameView {
     this.#painter.setFrame(frame);
   }
 
-  /** Draws the latest frame. matrix is that of a Reprojection. */
+  /** Draws the latest frame, or its left eye. matrix is that of a Reprojection. */
   draw(matrix: readonly number[] = identityMatrix): void {
     this.#painter.draw(matrix);
+  }
+
+  /** Draws one eye into the current framebuffer and viewport of a "webgl2" context, such as those of WebXR. */
+  drawEye(eyeIndex: 0 | 1, matrix: readonly number[] = identityMatrix): void {
+    if (!(this.#painter instanceof WebGlPainter)) {
+      throw new ClientError("invalid_argument", 'drawEye() needs a canvas with a "webgl2" context');
+    }
+    this.#painter.drawView(eyeIndex, matrix);
   }
 }

@@ -32,12 +32,42 @@ export interface Pose {
   up: number;
 }
 
+/** The angles from an eye's axis to its image's borders, positive to the right and upwards, and within 80 degrees. */
+export interface FieldOfView {
+  left: number;
+  right: number;
+  up: number;
+  down: number;
+}
+
+/** One eye of a headset, relative to the head. An absent field is 0. */
+export interface Eye {
+  /** These three are in meters, and within 0.5. */
+  right: number;
+  up?: number;
+  forward?: number;
+  /** These three are within 45 degrees, and 0 unless the display is canted. */
+  yaw?: number;
+  pitch?: number;
+  roll?: number;
+  fieldOfView: FieldOfView;
+}
+
+/** The pinhole camera of one eye in one frame. */
+export interface EyeView {
+  pose: Pose;
+  fieldOfView: FieldOfView;
+}
+
 export interface Frame {
-  /** The application must close it, since a decoder has only a few. */
+  /** The application must close it, since a decoder has only a few. In stereo, the left eye is above the right one. */
   image: VideoFrame;
   /** Display each luma sample Y, from 0 to 255, as lumaGain * Y + lumaOffset. They blend two edges after a handover. */
   lumaGain: number;
   lumaOffset: number;
+  /** Replace those two in the lower half of a stereo frame. */
+  rightEyeLumaGain: number;
+  rightEyeLumaOffset: number;
   /** Strictly increasing. */
   tick: bigint;
   /** The last committed tick in the frame. The frame is predicted if it is below tick. */
@@ -48,6 +78,8 @@ export interface Frame {
   epoch: number;
   /** The rendered pose. */
   pose: Pose;
+  /** The rendered cameras, or null in a mono session. */
+  eyeViews: [left: EyeView, right: EyeView] | null;
   poseTimeMs: number;
   receiveTimeMs: number;
   siteId: string;
@@ -122,6 +154,7 @@ export const errorCodes = [
   "session_closed",
   "system",
   "internal",
+  "invalid_eyes",
 ] as const;
 
 export class ClientError extends Error {

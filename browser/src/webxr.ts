@@ -1,0 +1,51 @@
+// Converts the poses of WebXR. North is the negative z axis of their reference space.
+import { ClientError, type Eye, type Pose } from "./types.js";
+
+/** The part of an XRRigidTransform that this package reads. */
+export interface XrTransform {
+  readonly matrix: Float32Array;
+}
+
+/** The part of an XRViewerPose that this package reads. */
+export interface XrViewerPose {
+  readonly transform: XrTransform;
+  readonly views: readonly { eye: string; projectionMatrix: Float32Array; transform: XrTransform }[];
+}
+
+function measureAngle(sine: number, cosine = 1): number {
+  return (Math.atan2(sine, cosine) * 180) / Math.PI;
+}
+
+function readOrientation({ m12, m22, m31, m32, m33 }: DOMMatrix): Pick<Pose, "yaw" | "pitch" | "roll"> {
+  return {
+    yaw: measureAngle(-m31, m33),
+    pitch: measureAngle(-m32, Math.hypot(m31, m33)),
+    roll: measureAngle(-m12, m22),
+  };
+}
+
+/** For Client.setPose() in a stereo session. */
+export function readHeadPose({ transform }: XrViewerPose): Omit<Pose, "fieldOfView"> {
+  const head = new DOMMatrix([...transform.matrix]);
+  return { ...readOrientation(head), east: head.m41, north: -head.m43, up: head.m42 };
+}
+
+/** For ConnectOptions.eyes. */
+export function readEyes({ transform, views }: XrViewerPose): [left: Eye, right: Eye] {
+  const readEye = (name: string): Eye => {
+    const view = views.find(({ eye }) => eye === name);
+    if (view === undefined) {
+      throw new ClientError("invalid_eyes", `the viewer pose has no view with eye=${name}`);
+    }
+    const eye = new DOMMatrix([...transform.matrix]).inverse().multiply(new DOMMatrix([...view.transform.matrix]));
+    const { m11, m22, m31, m32 } = new DOMMatrix([...view.projectionMatrix]);
+    const fieldOfView = {
+      left: measureAngle((m31 - 1) / m11),
+      right: measureAngle((m31 + 1) / m11),
+      up: measureAngle((m32 + 1) / m22),
+      down: measureAngle((m32 - 1) / m22),
+    };
+    return { ...readOrientation(eye), right: eye.m41, up: eye.m42, forward: -eye.m43, fieldOfView };
+  };
+  return [readEye("left"), readEye("right")];
+}
