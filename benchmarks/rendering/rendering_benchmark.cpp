@@ -3,6 +3,7 @@
 #include <benchmark/benchmark.h>
 #include <hwy/targets.h>
 
+#include "imaging/eyes.h"
 #include "imaging/reprojection.h"
 #include "support/twin_experiment.h"
 
@@ -127,6 +128,22 @@ void measure_view(benchmark::State& state) {
   }
 }
 
+/// The second argument is the frame scale.
+void measure_stereo_view(benchmark::State& state) {
+  constexpr Eyes eyes{{.right_mm = -32, .field_of_view = {-9830, 7282, 8010, -10'012}},
+                      {.right_mm = 32, .field_of_view = {-7282, 9830, 8010, -10'012}}};
+  const std::vector<SceneScript> scripts = create_scripts(state);
+  const auto scaled_game = game.create_scaled_game(state.range(1));
+  const auto renderer = scaled_game->create_renderer({});
+  Bytes frame(get_stereo_format(scaled_game->get_profile().frame_format).get_frame_size());
+  Tick tick = 0;
+  for ([[maybe_unused]] auto iteration : state) {
+    Scene scene = scripts[1].get_scene(1 + tick++ % script_tick_count);
+    scene.eyes = eyes.compute_views(scene.pose);
+    renderer->render(scene, frame);
+  }
+}
+
 Reprojection compute_typical_reprojection(std::uint16_t yaw) {
   return compute_reprojection(ViewProjection::perspective, format, {.field_of_view = 19'456}, {yaw, 200, 100});
 }
@@ -172,6 +189,7 @@ BENCHMARK_CAPTURE(measure_decode, tile, "tile")->DenseRange(0, 2);
 BENCHMARK(measure_compare_frames)->Arg(0);
 BENCHMARK(measure_transition);
 BENCHMARK(measure_view)->ArgsProduct({{0}, {1, 5}, {90, 107}});
+BENCHMARK(measure_stereo_view)->ArgsProduct({{0}, {1, 5}});
 BENCHMARK(measure_compute_reprojection);
 BENCHMARK(measure_reproject_pixels)->Arg(1)->Arg(5)->Arg(15);
 BENCHMARK(measure_apply_input)->ArgsProduct({{2}, {0, 1}});

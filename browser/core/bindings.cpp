@@ -187,6 +187,7 @@ class Core {
   void set_latency_budget(double budget_ms) {
     check_result(twinrender_client_set_latency_budget(client_, to_nanoseconds(budget_ms)));
   }
+  void release_session() { check_result(twinrender_client_release_session(client_)); }
   void set_eyes(const val& left, const val& right) {
     eyes_ = {read_eye(left), read_eye(right)};
     check_result(twinrender_client_set_eyes(client_, eyes_->data()));
@@ -350,6 +351,7 @@ EMSCRIPTEN_BINDINGS(twinrender) {
       .function("setPosition", &Core::set_position)
       .function("setRefreshRate", &Core::set_refresh_rate)
       .function("setLatencyBudget", &Core::set_latency_budget)
+      .function("releaseSession", &Core::release_session)
       .function("setEyes", &Core::set_eyes)
       .function("setDecoderCountMax", &Core::set_decoder_count_max)
       .function("getFrame", &Core::get_frame)

@@ -138,8 +138,9 @@ class Game {
   }
 
   #finishRefresh(timeMs: number): void {
-    const { connection, avatar } = this;
-    for (let event; (event = connection.pollEvent());) {
+    const { avatar } = this;
+    const { client } = this.connection;
+    for (let event; (event = client.pollEvent());) {
       this.#handleEvent(event);
     }
 
@@ -151,7 +152,7 @@ class Game {
     if (timeMs - this.#moveTimeMs >= moveIntervalMs || wasRiding !== avatar.isRiding) {
       this.#moveTimeMs = timeMs;
       this.#trySendInput(avatar.encodeMove());
-      connection.client.setPosition(...avatar.geoPosition);
+      client.setPosition(...avatar.geoPosition);
     }
     if (timeMs - this.#panelTimeMs >= panelIntervalMs) {
       this.#panelTimeMs = timeMs;
@@ -229,14 +230,14 @@ async function play(): Promise<never> {
   Object.assign(getElement("view", HTMLCanvasElement), { width, height });
   Object.assign(options, { joinPayload: avatar.encodeMove(), projection: "equirectangular" });
   const connection = new Connection(options, await Client.connect(options));
-  window.onpagehide = () => connection.close();
+  window.onpagehide = () => connection.client.close();
   try {
     const game = new Game(connection, avatar);
     for (;;) {
       game.handleRefresh(await new Promise(requestAnimationFrame));
     }
   } finally {
-    connection.close();
+    connection.client.close();
   }
 }
 

@@ -192,6 +192,12 @@ export class Client {
     return this.#callCore((core) => core.getStatus());
   }
 
+  /** As close(), but the session stays open until it expires, so that a new client can resume it, as with other eyes. */
+  releaseSession(): void {
+    this.#callCore((core) => core.releaseSession());
+    this.close();
+  }
+
   /** Ends the session. Inputs that are still pending are applied at most once. */
   close(): void {
     if (!this.#isClosed) {

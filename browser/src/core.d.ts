@@ -29,6 +29,7 @@ export interface Core {
   setPosition(latitude: number, longitude: number): void;
   setRefreshRate(rateHz: number): void;
   setLatencyBudget(budgetMs: number): void;
+  releaseSession(): void;
   setEyes(left: Required<Eye>, right: Required<Eye>): void;
   setDecoderCountMax(count: number): void;
   /** The image is a surface or pixels. */

@@ -76,6 +76,16 @@ test("hands_over_an_emulated_headset_in_stereo_beside_a_phone", async (context) 
   await waitForInstances(0, 2, 0);
   assert(await phone.$eval("#headset", (button) => (button as HTMLElement).hidden));
   await headset.waitForSelector("#headset:not([hidden]):enabled");
+  await headset.evaluate(async (modulePath) => {
+    const { prototype } = ((await import(modulePath)) as typeof import("../src/index.js")).Client;
+    const pollEvent = Reflect.get(prototype, "pollEvent");
+    document.title = "";
+    prototype.pollEvent = function () {
+      const event = pollEvent.call(this);
+      document.title += event?.type === "session_started" ? ` ${event.reason}` : "";
+      return event;
+    };
+  }, "/dist/src/index.js");
   await headset.click("#headset");
   await waitForInstances(0, 2, 1);
   await waitForSky(headset, "sky sky ground ground");
@@ -101,7 +111,7 @@ test("hands_over_an_emulated_headset_in_stereo_beside_a_phone", async (context) 
   await headset.evaluate(() => device.activeSession?.end());
   await waitForInstances(1, 2, 0);
   await headset.waitForSelector("#headset:enabled");
-  assert.equal(await cluster.readMetric("logic_sessions"), 2);
+  assert.equal(await headset.title(), "session_resumed session_resumed");
 });
 
 test("converts_the_views_of_a_canted_headset_and_refuses_invalid_eyes", async (context) => {

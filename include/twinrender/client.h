@@ -203,6 +203,9 @@ twinrender_result twinrender_client_connect_with_decoder(const twinrender_settin
 /// The session stays open if no edge has admitted the handle yet. It also does if the handle has failed, as after a
 /// crash, so that a new handle can resume it. client may be null.
 void twinrender_client_destroy(twinrender_client* client);
+/// Ends the handle with "session_replaced" and frees its capacity on the edges, but leaves the session open until it
+/// expires, so that a new handle can resume it. Pending inputs are applied at most once. Destroy the handle afterwards.
+twinrender_result twinrender_client_release_session(twinrender_client* client);
 
 /// Queues an input, which is applied exactly once and in order. If the handle ends before the acknowledgement, the
 /// input is applied at most once. sequence, which may be null, receives its number.

@@ -46,8 +46,9 @@ typedef struct twinrender_eye_view {
 twinrender_frame_format twinrender_get_stereo_format(twinrender_frame_format eye_format);
 
 /// Makes the session a stereo one. The handle's frame_format must come from twinrender_get_stereo_format(). Call it
-/// before twinrender_client_set_position(); other eyes need a new handle, which resumes the session. Poses are then the
-/// head's, and their field_of_view is ignored. A game without stereo refuses the join with "stereo_unsupported".
+/// before twinrender_client_set_position(); other eyes need twinrender_client_release_session() and a new handle.
+/// Poses are then the head's, and their field_of_view is ignored. A game without stereo refuses the join with
+/// "stereo_unsupported".
 twinrender_result twinrender_client_set_eyes(twinrender_client* client,
                                              const twinrender_eye eyes[TWINRENDER_EYE_COUNT]);
 

@@ -384,6 +384,12 @@ void Client::close(TimePoint now) {
   implementation_->attempts.close_session(now);
 }
 
+void Client::release_session(TimePoint now) {
+  if (!implementation_->attempts.is_closed()) {
+    implementation_->attempts.try_expire(now, AttemptReason::session_replaced);
+  }
+}
+
 ClientStatus Client::get_status() const {
   const AttemptStateMachine& attempts = implementation_->attempts;
   ClientStatus status{.phase = attempts.get_phase(),

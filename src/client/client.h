@@ -87,6 +87,8 @@ class Client {
   [[nodiscard]] std::optional<FrameCue> poll_cue();
   /// Ends the session and reports every unfinished attempt.
   void close(TimePoint now);
+  /// Ends this client and its instances, but not the session.
+  void release_session(TimePoint now);
 
   [[nodiscard]] ClientStatus get_status() const;
   /// See FreezeClassifier::get_freeze().

@@ -41,7 +41,8 @@ SiteAdmission::SiteAdmission(const Site& site)
     : site_(site),
       estimator_(site.settings, site.profile),
       controller_(site.settings, site.profile, estimator_, site.table.get_reservation_pool()),
-      policy_(site.table.get_reservation_pool(), {}) {
+      policy_(site.table.get_reservation_pool(), {},
+              site.profile.has_stereo && site.settings.max_sessions >= eye_count ? eye_count : 1) {
   CapacityEstimate capacity = estimator_.get_estimate();
   capacity.placeable_instance_count_max = static_cast<std::uint32_t>(controller_.update_worker_capacities());
   policy_.set_capacity(capacity);

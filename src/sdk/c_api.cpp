@@ -162,6 +162,13 @@ void twinrender_client_destroy(twinrender_client* client) {
   delete client;
 }
 
+twinrender_result twinrender_client_release_session(twinrender_client* client) {
+  return call_client(client, true, [&](Client& core, TimePoint now) {
+    core.release_session(now);
+    return TWINRENDER_OK;
+  });
+}
+
 twinrender_result twinrender_client_send_input(twinrender_client* client, const uint8_t* payload, size_t size,
                                                uint64_t* sequence) {
   return call_client(client, payload != nullptr || size == 0, [&](Client& core, TimePoint now) {

@@ -118,6 +118,21 @@ TEST_F(StereoApiTest, a_game_without_stereo_refuses_the_join) {
   EXPECT_STREQ(application.play_until_event(90, TWINRENDER_EVENT_JOIN_REFUSED, "").reason, "stereo_unsupported");
 }
 
+TEST_F(StereoApiTest, a_released_mono_session_resumes_in_stereo_on_an_edge_without_room_for_both) {
+  config.edges.pop_back();
+  config.edges[0].settings.max_sessions = 2;
+  start_cluster(get_creatures_game(), "inter");
+  Application phone(config, 7, eye_format, "inter");
+  phone.play_until_event(60, TWINRENDER_EVENT_JOIN_FINISHED, "completed");
+  ASSERT_EQ(twinrender_client_release_session(phone.client.get()), TWINRENDER_OK);
+  EXPECT_EQ(twinrender_client_release_session(phone.client.get()), TWINRENDER_OK);
+  EXPECT_EQ(twinrender_client_send_input(phone.client.get(), nullptr, 0, nullptr), TWINRENDER_ERROR_SESSION_CLOSED);
+  phone.client.reset();
+  Application headset(config, 7, twinrender_get_stereo_format(eye_format), "inter");
+  ASSERT_EQ(twinrender_client_set_eyes(headset.client.get(), eyes.data()), TWINRENDER_OK);
+  EXPECT_STREQ(headset.play_until_event(90, TWINRENDER_EVENT_SESSION_STARTED, "").reason, "session_resumed");
+}
+
 class HeadsetApiTest : public StereoApiTest, public testing::WithParamInterface<std::pair<int, std::string>> {};
 
 TEST_P(HeadsetApiTest, hands_over_beside_a_mono_player) {

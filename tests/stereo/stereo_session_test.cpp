@@ -202,6 +202,22 @@ TEST(StereoAdmission, counts_a_stereo_session_as_two) {
   EXPECT_EQ(mixed.instance_count + mixed.stereo_instance_count, 9);
 }
 
+TEST(StereoAdmission, an_empty_edge_admits_one_stereo_session_at_any_measured_capacity) {
+  HookedCreatures game;
+  // One worker carries 1.2 views at this cost.
+  game.profile.expected_frame_cost_us = 11'000;
+  Scenario scenario = create_street(1, 2);
+  scenario.stereo_percent = 100;
+  scenario.sites[0].worker_count = 1;
+  add_player(scenario, 0, 0);
+  for (const std::uint32_t max_sessions : {1, 10}) {
+    scenario.sites[0].max_sessions = max_sessions;
+    SimulatedCluster cluster(scenario, game, {});
+    ASSERT_EQ(cluster.get_sites()[0]->get_statistics().capacity, 1);
+    EXPECT_EQ(run_until_frame(cluster, 1500ms), max_sessions > 1);
+  }
+}
+
 /// Returns when each reason first came in a JoinRefused or FramesStopped event of a stereo player.
 std::map<std::string_view, Duration> record_refusals(const Game& game, const Eyes& eyes) {
   Scenario scenario = create_street(2, 3);

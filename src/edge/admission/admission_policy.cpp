@@ -83,6 +83,10 @@ std::uint32_t AdmissionPolicy::get_spare_count(TimePoint now, AttemptKind kind, 
                                       : capacity_.join_instance_count_max;
     limit = static_cast<std::size_t>(std::min(static_cast<double>(limit), join_count_max));
   }
+  // Only frames correct an overestimated cost, so an empty site has room for an instance of either kind.
+  if (limit > 0 && pool_.get_reservation_count() == 0) {
+    limit = std::max<std::size_t>(limit, view_count_max_);
+  }
   return static_cast<std::uint32_t>(limit - std::min(limit, pool_.get_reservation_count()));
 }
 

@@ -24,8 +24,9 @@ enum class AdmissionPriority : std::uint8_t {
 /// measurements cannot overload the site. See journal/admission.md.
 class AdmissionPolicy {
  public:
-  /// pool outlives this object.
-  AdmissionPolicy(ReservationPool& pool, const CapacityEstimate& capacity) : pool_(pool), capacity_(capacity) {}
+  /// pool outlives this object. view_count_max is that of the largest instance that the settings and the game allow.
+  AdmissionPolicy(ReservationPool& pool, const CapacityEstimate& capacity, std::uint32_t view_count_max = 1)
+      : pool_(pool), capacity_(capacity), view_count_max_(view_count_max) {}
 
   void set_capacity(const CapacityEstimate& capacity) { capacity_ = capacity; }
   /// See OverflowClaim. While a claim is active, requests of a lower priority count as ordinary.
@@ -59,6 +60,7 @@ class AdmissionPolicy {
 
   ReservationPool& pool_;
   CapacityEstimate capacity_;
+  std::uint32_t view_count_max_;
   TimePoint recovery_claim_end_time_ = distant_past;
   TimePoint join_claim_end_time_ = distant_past;
 };
