@@ -22,6 +22,12 @@ struct Direction {
   int pitch = 0;
 };
 
+/// Returns weight / block_size of the way from start to end. Their yaws differ by less than half a turn.
+Direction interpolate_direction(Direction start, Direction end, int weight) {
+  return {start.yaw + static_cast<std::int16_t>(end.yaw - start.yaw) * weight / block_size,
+          start.pitch + (end.pitch - start.pitch) * weight / block_size};
+}
+
 /// Maps the points of an eye's image, from 0 to 1, to directions.
 class PinholeCamera {
  public:
@@ -75,25 +81,66 @@ class TiledPanorama {
     scene_.eyes.reset();
   }
 
+  /// Writes block_size samples from start towards end to luma, and half as many to u and v unless they are null.
+  void sample_span(Direction start, Direction end, std::uint8_t* luma, std::uint8_t* u, std::uint8_t* v) {
+    const TilePoint first = locate_point(start);
+    const TilePoint last = locate_point(end);
+    // Most spans lie in one tile, where their points are a linear sequence.
+    if (first.tile == last.tile) {
+      const int column_step = (last.column - first.column) / block_size;
+      const int row_step = (last.row - first.row) / block_size;
+      copy_samples(
+          [=](int index) {
+            return TilePoint{first.tile, first.column + index * column_step, first.row + index * row_step};
+          },
+          luma, u, v);
+    } else {
+      copy_samples([&](int index) { return locate_point(interpolate_direction(start, end, index)); }, luma, u, v);
+    }
+  }
+
+ private:
+  /// The coordinates are in pixels times angle_per_pixel, and not negative.
+  struct TilePoint {
+    const std::uint8_t* tile;
+    int column;
+    int row;
+  };
+
+  static constexpr int tile_column_count = columns_per_turn / frame_width;
+  static constexpr int tile_count = tile_column_count * ((panorama_height + frame_height - 1) / frame_height);
+
+  static int get_top(int tile_row) { return std::min(tile_row * frame_height, panorama_height - frame_height); }
+
   /// Rows beyond the panorama repeat its first or last one.
-  [[gnu::always_inline]] Color sample_color(Direction direction) {
+  [[gnu::always_inline]] TilePoint locate_point(Direction direction) {
     constexpr int angle_max = panorama_height * angle_per_pixel - 1;
     const int angle_from_top = std::clamp(angle_max / 2 - direction.pitch, 0, angle_max);
     const int tile_row = angle_from_top / (frame_height * angle_per_pixel);
     const auto yaw = static_cast<std::uint16_t>(direction.yaw);
     const int tile_index = tile_row * tile_column_count + yaw / quarter_turn;
-    const std::uint8_t* tile = tiles_[tile_index] != nullptr ? tiles_[tile_index] : draw_tile(tile_index);
-    const std::size_t row = (angle_from_top - get_top(tile_row) * angle_per_pixel) * scale_ / angle_per_pixel;
-    const std::size_t column = yaw % quarter_turn * scale_ / angle_per_pixel;
-    const std::uint8_t* u = tile + format_.get_luma_size() + row / 2 * (format_.width / 2) + column / 2;
-    return {tile[row * format_.width + column], *u, u[format_.get_luma_size() / 4]};
+    return {tiles_[tile_index] != nullptr ? tiles_[tile_index] : draw_tile(tile_index), yaw % quarter_turn * scale_,
+            (angle_from_top - get_top(tile_row) * angle_per_pixel) * scale_};
   }
 
- private:
-  static constexpr int tile_column_count = columns_per_turn / frame_width;
-  static constexpr int tile_count = tile_column_count * ((panorama_height + frame_height - 1) / frame_height);
-
-  static int get_top(int tile_row) { return std::min(tile_row * frame_height, panorama_height - frame_height); }
+  void copy_samples(const auto& get_point, std::uint8_t* luma, std::uint8_t* u, std::uint8_t* v) const {
+    // A local copy cannot alias the samples.
+    const FrameFormat format = format_;
+    const auto get_offset = [&](const TilePoint& point, unsigned divisor) {
+      const unsigned unit = divisor * angle_per_pixel;
+      return point.row / unit * (format.width / divisor) + point.column / unit;
+    };
+    for (int index = 0; index < block_size; ++index) {
+      const TilePoint point = get_point(index);
+      luma[index] = point.tile[get_offset(point, 1)];
+    }
+    for (int index = 0; u != nullptr && index < block_size / 2; ++index) {
+      const TilePoint point = get_point(2 * index);
+      const std::uint8_t* chroma = point.tile + format.get_luma_size() + get_offset(point, 2);
+      u[index] = chroma[0];
+      v[index] = chroma[format.get_luma_size() / 4];
+    }
+  }
 
   const std::uint8_t* draw_tile(int tile_index) {
     thread_local std::array<Bytes, tile_count> storage;
@@ -122,12 +169,6 @@ struct EyeImage {
   std::uint8_t* v;
 };
 
-/// Returns weight / block_size of the way from start to end. Their yaws differ by less than half a turn.
-Direction interpolate_direction(Direction start, Direction end, int weight) {
-  return {start.yaw + static_cast<std::int16_t>(end.yaw - start.yaw) * weight / block_size,
-          start.pitch + (end.pitch - start.pitch) * weight / block_size};
-}
-
 void draw_perspective(const PinholeCamera& camera, TiledPanorama& panorama, EyeImage image) {
   const auto get_corners = [&](int row) {
     std::vector<Direction> corners;
@@ -145,15 +186,10 @@ void draw_perspective(const PinholeCamera& camera, TiledPanorama& panorama, EyeI
     Direction end = interpolate_direction(upper[0], lower[0], row % block_size);
     for (int block = 1; block <= image.width / block_size; ++block) {
       const Direction start = std::exchange(end, interpolate_direction(upper[block], lower[block], row % block_size));
-      for (int index = 0; index < block_size; ++index) {
-        const int column = (block - 1) * block_size + index;
-        const Color color = panorama.sample_color(interpolate_direction(start, end, index));
-        image.luma[row * image.width + column] = color.y;
-        if (row % 2 == 0 && index % 2 == 0) {
-          image.u[(row * image.width / 2 + column) / 2] = color.u;
-          image.v[(row * image.width / 2 + column) / 2] = color.v;
-        }
-      }
+      const int column = (block - 1) * block_size;
+      const int chroma_offset = (row / 2 * image.width + column) / 2;
+      panorama.sample_span(start, end, &image.luma[row * image.width + column],
+                           row % 2 == 0 ? &image.u[chroma_offset] : nullptr, &image.v[chroma_offset]);
     }
   }
 }

@@ -7,7 +7,7 @@ namespace twinrender::creatures {
 
 /// Returns the scale of the tiles from which draw_eyes() samples. An eye spans about twice their angle.
 constexpr int get_eye_tile_scale(int frame_scale) {
-  return (frame_scale + 1) / 2;
+  return std::max(frame_scale / 2, 1);
 }
 
 /// Writes the whole stereo frame of scene.eyes. Each eye is a perspective of the panorama around its own position.
