@@ -169,13 +169,19 @@ void BackendService::read_events(EventQuery query, Response& response) {
   }
 }
 
+bool BackendService::is_session_revoked(SessionId session_id) {
+  // A read barrier: once the node has applied this empty acknowledgement, it has every earlier revocation.
+  std::ignore = call_node<BackendResult>(OperationRequest{EventCursor{}});
+  return call_on_event_loop(local_node_, [&node = node_, session_id] {
+    return node.get_state().get_backend().logins.is_revoked(session_id);
+  });
+}
+
 void BackendService::issue_client_settings(const CredentialsRequest& request, Response& response) {
   const SessionId session_id = request.session_id
                                    ? *request.session_id
                                    : SessionId(SystemRandom().draw<std::uint64_t>() % (game_entity_bit - 1) + 1);
-  if (request.session_id && call_on_event_loop(local_node_, [&node = node_, session_id] {
-        return node.get_state().get_backend().logins.is_revoked(session_id);
-      })) {
+  if (request.session_id && is_session_revoked(session_id)) {
     set_conflict(response, "session_revoked", "the session is revoked; omit session_id for a new login");
     return;
   }

@@ -30,6 +30,7 @@ class BackendService {
   [[nodiscard]] Reply call_node(auto request);
   void submit_batch(const std::string& body, httplib::Response& response);
   void read_events(EventQuery query, httplib::Response& response);
+  [[nodiscard]] bool is_session_revoked(SessionId session_id);
   void issue_client_settings(const CredentialsRequest& request, httplib::Response& response);
   /// An error in the edges' configuration must not keep the node from starting.
   [[nodiscard]] nlohmann::ordered_json get_video_settings();

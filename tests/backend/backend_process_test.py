@@ -129,6 +129,16 @@ class BackendProcessTest(ProcessFixture):
         self.assertEqual(self.seen_replies, {(path, status) for path, item in DESCRIPTION["paths"].items()
                                              for operation in item.values() for status in operation["responses"]})
 
+    def test_node_without_a_quorum_renews_no_credentials(self) -> None:
+        """It cannot tell whether the others have revoked the session."""
+        self.start_cluster()
+        login = {"account_id": 1, "latitude": 0, "longitude": 0}
+        renewal = login | {"session_id": self.call_api("/v1/credentials", login)["session_id"]}
+        self.kill_processes(2, 3)
+        self.assertEqual(self.send_request("/v1/credentials", renewal)[0], 503)
+        self.start_ready_nodes(2, 3)
+        self.call_api("/v1/credentials", renewal)
+
     def test_bad_requests_are_refused_with_their_cause_and_have_no_effect(self) -> None:
         self.start_cluster([1])
         login = {"account_id": 1, "latitude": 0, "longitude": 0}
