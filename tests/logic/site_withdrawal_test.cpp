@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "support/feed_cluster.h"
+#include "world/site_table.h"
 
 namespace twinrender {
 namespace {
@@ -69,6 +70,23 @@ TEST(SiteWithdrawal, only_an_ephemeral_edge_is_forgotten) {
     std::ignore = registry.withdraw_silent_sites();
   }
   EXPECT_THAT(registry.get_sites(), ElementsAre(SiteDescriptor{"a"}));
+}
+
+TEST(SiteWithdrawal, crashed_ephemeral_edges_make_room_in_a_full_directory) {
+  SiteRegistry registry;
+  for (std::uint64_t index = 1; index <= site_count_max; ++index) {
+    registry.apply_command(
+        RegisterSiteCommand{.site = {fmt::format("{:05}", index)}, .boot_id = index, .is_ephemeral = true});
+  }
+  for (std::uint64_t count = 0; count < 2 * withdrawal_entry_count; ++count) {
+    registry.begin_entry();
+    std::ignore = registry.withdraw_silent_sites();
+    if (count % ticks_per_second == 0) {
+      registry.apply_command(RegisterSiteCommand{.site = {"new"}, .boot_id = site_count_max + 1, .is_ephemeral = true});
+    }
+  }
+  ASSERT_EQ(registry.list_advertised_sites().size(), 1);
+  EXPECT_THAT(registry.get_sites(), ElementsAre(SiteDescriptor{"new"}));
 }
 
 TEST(SiteWithdrawal, survives_a_snapshot) {

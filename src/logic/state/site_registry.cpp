@@ -15,6 +15,11 @@ static_assert(disconnection_entry_count + disconnection_check_entry_count + rest
               site_lease_entry_count);
 constexpr std::size_t named_site_count_max = 10;
 
+/// Returns whether the site leaves the directory without an operator, once its edge has stopped.
+bool is_forgettable(const RegisterSiteCommand& owner) {
+  return owner.is_ephemeral || owner.is_leaving;
+}
+
 }  // namespace
 
 bool SiteRegistry::apply_command(const RegisterSiteCommand& command) {
@@ -41,7 +46,10 @@ bool SiteRegistry::apply_command(const RegisterSiteCommand& command) {
     }
   } else if (command.boot_id != 0) {
     if (records_.size() >= site_count_max) {
-      absl::erase_if(records_, [&](const auto& other) { return has_expired(other.second); });
+      forget_stopped_sites(withdrawal_entry_count + disconnection_check_entry_count);
+      absl::erase_if(records_, [&](const auto& other) {
+        return has_expired(other.second) && !is_forgettable(other.second.lease.owner);
+      });
     }
     if (records_.size() >= site_count_max) {
       return false;
@@ -102,16 +110,15 @@ std::vector<std::string> SiteRegistry::withdraw_silent_sites() {
         site_ids.push_back(site_id);
       }
     }
-    forget_stopped_sites();
+    forget_stopped_sites(disconnection_entry_count_max);
   }
   return site_ids;
 }
 
-void SiteRegistry::forget_stopped_sites() {
+void SiteRegistry::forget_stopped_sites(std::uint64_t renewal_age_min) {
   absl::erase_if(records_, [&](const auto& entry) {
-    const RegisterSiteCommand& owner = entry.second.lease.owner;
     const bool has_stopped =
-        (owner.is_ephemeral || owner.is_leaving) && get_renewal_age(entry.second) >= disconnection_entry_count_max;
+        is_forgettable(entry.second.lease.owner) && get_renewal_age(entry.second) >= renewal_age_min;
     if (has_stopped) {
       apply_site_change(sites_, RemoveSiteCommand{entry.first});
     }

@@ -64,7 +64,8 @@ class SiteRegistry {
     static constexpr std::size_t fixed_field_count = 1;
   };
 
-  void forget_stopped_sites();
+  /// Sites of that age must have been withdrawn, since no edge is told.
+  void forget_stopped_sites(std::uint64_t renewal_age_min);
   [[nodiscard]] std::uint64_t get_renewal_age(const Record& record) const {
     return entry_number_ - record.renewal_entry_number;
   }
