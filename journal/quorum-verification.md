@@ -51,9 +51,9 @@ Further batches ran on f724cab, from the seeds 3000000, 4000000, 5000000 and 600
 | Seeds | Cause | State |
 | --- | --- | --- |
 | 3000654, 4002954, 6001670 | [A corrupt incarnation file](bugs/restore/corrupt-incarnation-file.md) | Fixed |
-| 6000916, 6002936 | The only holder of a recovered log is isolated before any voter has copied it. The others must wait, and the simulator does not count that as an outage. | The manual states the wait. The checker is unchanged. |
-| 6002949 | One voter is dead, one is isolated, and two have just restarted. The checker probably counts one of them as ready too early. | Untraced |
-| 6003368 | A join takes 2.1 s. | Untraced |
+| 6000916, 6002936 | The only holder of a recovered log is isolated before any voter has copied it. The others must wait, and the simulator does not count that as an outage. | The checker now does. No protocol could continue without losing that log's commits. Play must still resume within 5 s of the holder's return. |
+| 6002949 | One voter is dead, one is isolated, and two restart 17 ms apart. The checker counted the first as ready for an entry that it had copied in its gate. | Fixed in the checker. The manual lists this wait. |
+| 6003368 | Beside a dead voter and a stalled disk, a rollout restarted three voters without an election between them. Each gate waited 0.3 to 0.9 s, so a join took 2.1 s. The simulated operator did not wait for a leader, as `/readyz` does. | Fixed in the simulator's procedure |
 
 ## Real processes
 

@@ -37,7 +37,7 @@ struct MemorySnapshot {
   TimePoint time;
   Duration hidden_time{};
   ConsensusStatus status;
-  std::uint64_t gate_last_index = 0;
+  std::optional<std::uint64_t> gate_last_index;
 };
 
 /// What the clocks of a machine show when it returns to a MemorySnapshot.

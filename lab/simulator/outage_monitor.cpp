@@ -22,6 +22,9 @@ OutageMonitor::OutageMonitor(SimulationContext& context, const LogicNodeList& lo
       failure_indexes_(edges.size()) {}
 
 void OutageMonitor::take_sample(Duration time) {
+  for (const auto& node : logic_nodes_) {
+    log_holders_ |= node->get_status().is_caught_up ? 1U << (node->get_id() - 1) : 0;
+  }
   const bool is_quorum_present = std::ranges::all_of(voter_sets_, std::bind_front(&OutageMonitor::has_quorum, this));
   if (std::exchange(context_.is_quorum_present, is_quorum_present) != is_quorum_present) {
     context_.trace.log("the outage {}", std::string_view(is_quorum_present ? "ends" : "starts"));
@@ -83,7 +86,7 @@ bool OutageMonitor::has_quorum(VoterSet voters) const {
     }
     const auto opens_gate = std::bind_front(&OutageMonitor::can_pass_gate, this, partners[index]);
     if (!node.can_write() || node.is_isolated() || node.is_diverged() || node.is_disputed() ||
-        node.get_id() == forking_leader_id_ ||
+        node.get_id() == forking_leader_id_ || (partners[index] & log_holders_) == 0 ||
         (node.is_in_required_gate() && !std::ranges::all_of(voter_sets_, opens_gate))) {
       partners[index] = 0;
     }

@@ -34,6 +34,10 @@ class OutageMonitor {
   /// then needed that two branches cannot both seem committed. 0 ends that.
   void set_forking_leader(NodeId id) { forking_leader_id_ = id; }
 
+  /// After `recover`, a voter is unusable until it reaches a node with the recovered log, which at first is only
+  /// holder_id.
+  void set_recovered_log_holder(NodeId holder_id) { log_holders_ = 1U << (holder_id - 1); }
+
   /// A recorded interval spans only the samples that saw it, so it is never longer than the true one.
   void take_sample(Duration time);
   /// Takes a sample if no voter runs, since a restart of the whole tier may be shorter than the sampling interval.
@@ -51,6 +55,7 @@ class OutageMonitor {
   const LogicNodeList& logic_nodes_;
   std::vector<VoterSet> voter_sets_;
   NodeId forking_leader_id_ = 0;
+  VoterSet log_holders_ = ~0U;  ///< Includes learners.
   const EdgeList& edges_;
   std::vector<QuorumLoss> quorum_losses_;
   std::vector<FaultRecord> edge_failures_;

@@ -165,7 +165,9 @@ Procedure roll_out_rules(SimulatedCluster& cluster, const Game& game) {
       std::ignore = start_logic_fault(cluster, node, FaultAction::restart);
     }));
     procedure.emplace_back([&node, is_voter = member.is_voter] {
-      return node.runs_installed_game() && (!is_voter || node.get_status().is_caught_up);
+      // A rolling restart waits for /readyz, which also needs a leader.
+      const ConsensusStatus status = node.get_status();
+      return node.runs_installed_game() && (!is_voter || (status.is_caught_up && status.leader_id != 0));
     });
   }
   procedure.emplace_back([&cluster, version = game.get_logic().get_rules_version()] {

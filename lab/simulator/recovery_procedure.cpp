@@ -29,7 +29,7 @@ LogSelection recover_cluster(SimulatedCluster& cluster, std::span<SimulatedLogic
     directory.fence_log(cluster_id);
   }
   directories.at(selection.holder_id).found_incarnation(selection.founding_term, cluster.get_members());
-  cluster.record_recovery(cluster_id, selection.founding_term);
+  cluster.record_recovery(cluster_id, selection.founding_term, selection.holder_id);
   for (SimulatedLogicNode* node : survivors) {
     node->replace_disk(disks.at(node->get_id()).get_files());
     node->set_cluster_id(cluster_id);

@@ -185,7 +185,10 @@ void SimulatedCluster::retire_logic_node(NodeId id) {
   logic_nodes_.at(id - 1)->retire();
 }
 
-void SimulatedCluster::record_recovery(ClusterId id, std::uint64_t founding_term) {
+void SimulatedCluster::record_recovery(ClusterId id, std::uint64_t founding_term, NodeId holder_id) {
+  if (outage_monitor_) {
+    outage_monitor_->set_recovered_log_holder(holder_id);
+  }
   founding_ticks_[founding_term].reset();
   cluster_id_ = id;
   for (const auto& edge : edges_) {

@@ -83,7 +83,7 @@ class SimulatedCluster {
   /// Returns the members in the operator's configuration file.
   [[nodiscard]] const std::vector<Member>& get_members() const { return members_; }
   /// Configures the id that a recovery has drawn for the edges, and for the logic nodes that are created later.
-  void record_recovery(ClusterId id, std::uint64_t founding_term);
+  void record_recovery(ClusterId id, std::uint64_t founding_term, NodeId holder_id);
   [[nodiscard]] ClusterId get_cluster_id() const { return cluster_id_; }
   /// The operator's side of a change of voters. replace_voter() calls them in this order.
   [[nodiscard]] Member add_voter_node();

@@ -275,9 +275,12 @@ void SimulatedLogicNode::track_gate(const ConsensusStatus& status) {
   const bool is_in_gate =
       !status.is_caught_up && node_->get_consensus().get_diagnostics(read_clock()).gate_passage == GatePassage::waiting;
   if (std::exchange(is_in_gate_, is_in_gate) && !is_in_gate) {
-    gate_last_index_ = status.last_index;
+    gate_last_index_.reset();
     may_hide_rollback_ = status.is_clock_suspect;
     is_in_first_gate_ = false;
+  }
+  if (status.is_caught_up && !gate_last_index_) {
+    gate_last_index_ = status.applied_index;
   }
 }
 

@@ -82,8 +82,10 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
   [[nodiscard]] DiskContents get_disk_contents() const { return disk_contents_; }
   /// Returns whether a start, a long pause or a fault of the clocks has sent the node to the rejoin gate, where it is.
   [[nodiscard]] bool is_in_required_gate() const { return is_in_gate_ && (is_in_first_gate_ || may_hide_rollback_); }
-  /// Returns whether the node has applied an entry that it received after its last gate.
-  [[nodiscard]] bool is_ready() const { return !is_in_gate_ && observed_status_.applied_index > gate_last_index_; }
+  /// Returns whether the node has applied an entry beyond the log that it copied in its last gate.
+  [[nodiscard]] bool is_ready() const {
+    return !is_in_gate_ && gate_last_index_ && observed_status_.applied_index > *gate_last_index_;
+  }
   /// Returns whether the node is in the gate after an empty or corrupt disk, a long pause or a fault of the clocks.
   [[nodiscard]] bool has_suspect_log() const {
     return is_in_gate_ &&
@@ -147,7 +149,7 @@ class SimulatedLogicNode final : public SimulatedServer, private PeerSender, pri
   /// Since the last gate, there was a long pause, a fault of the clocks or a return to a memory snapshot.
   bool may_hide_rollback_ = false;
   bool is_in_gate_ = true;
-  std::uint64_t gate_last_index_ = 0;
+  std::optional<std::uint64_t> gate_last_index_;  ///< Absent until the node has caught up.
   Duration event_time_{};
   std::optional<ProcessHistory> history_;
   /// These two are set during a replay.

@@ -1,3 +1,4 @@
+#include "simulator/recovery_procedure.h"
 #include "simulator/voter_faults.h"
 
 namespace twinrender {
@@ -125,6 +126,23 @@ TEST(OutageMonitor, paused_leader_excludes_no_voter_from_a_dispute) {
   follower.start();
   cluster.advance_time(1s);
   EXPECT_TRUE(cluster.get_context().is_quorum_present);
+}
+
+TEST(OutageMonitor, outage_lasts_until_the_only_holder_of_a_recovered_log_is_reachable) {
+  SimulatedCluster cluster(create_handover_scenario(6), get_tiny_game());
+  const std::vector<SimulatedLogicNode*> nodes = list_nodes_from_leader(cluster);
+  std::ranges::for_each(nodes, &SimulatedLogicNode::crash);
+  SimulatedLogicNode& holder = *cluster.get_logic_nodes()[recover_cluster(cluster, nodes).holder_id - 1];
+  holder.isolate();
+  std::ranges::for_each(nodes, &SimulatedLogicNode::start);
+  EXPECT_FALSE(wait_for_commits(cluster, 3s));
+  EXPECT_FALSE(cluster.get_context().is_quorum_present);
+
+  holder.reconnect();
+  EXPECT_TRUE(wait_for_commits(cluster, 2s));
+  holder.crash();
+  cluster.advance_time(100ms);
+  EXPECT_EQ(cluster.get_outages().get_quorum_losses().size(), 1);
 }
 
 }  // namespace
