@@ -28,6 +28,14 @@ It read the earlier and later assertions, except where a row says that it relied
 | `TieTest` | Wrong before: it required that an edge shows a disputed tap. |
 | `a_silent_peer_times_out_during_and_after_the_handshake` | As strict. Its timeout of 1 s now starts after the handshake. |
 
+Three tests were loosened when the [quorums](quorums.md) came. A model that had not changed them restored each to see why it fails.
+
+| Test | Verdict |
+| --- | --- |
+| `RandomFaults` emptied no disk while other voters still lacked the first log | Too loose. The faults are the earlier ones again. Only a run that ends with a quorum of empty voters, after a lost disk, may stay without progress, as the manual says. With three voters and two learners, that is seed 13. Safety is checked in it too. |
+| `ForeignDisk` allows 2 s after a start of all voters, and no progress for three | It cannot be restored. Without the refused voter, two of three could be an old disk and a lagging one, and four or more await it for 1 s by design. It now also runs on four and six voters. |
+| `SlowFeed` accepts either site for the join | It cannot be restored with its timing: at 220 ms, a join in the cluster's first moment goes to the second site. `sends_a_join_to_the_nearest_site_*` has the earlier assertions for a join 2 s later. |
+
 **Open.** The simulator's outage includes an inactive voter that cannot reach every lease holder beside a dead voter. That is looser than
 the definition, by which an intact restart counts as up, and it trusts the node's own list of lease holders. It is the
 [cost of detecting a revert](bugs/consensus/reverted-voter-with-running-clocks.md), and `KnownIssue.play_continues_*` asserts the stricter promise.

@@ -106,7 +106,7 @@ TEST_P(ForeignDisk, is_refused_untouched_and_harms_nobody) {
 }
 
 INSTANTIATE_TEST_SUITE_P(All, ForeignDisk,
-                         testing::Combine(testing::Values(3, 5), testing::Values(0, 5), testing::Bool()));
+                         testing::Combine(testing::Values(3, 4, 5, 6), testing::Values(0, 5), testing::Bool()));
 
 TEST(ClusterIdentity, single_voters_foreign_disk_is_refused_however_late_the_peers_reply) {
   TestCluster foreign({.seed = 2, .voter_count = 1});

@@ -24,11 +24,7 @@ class FaultInjector {
                    .disabled_rule = disabled_rule}),
         cluster_(settings_),
         rollback_count_max_((voter_count - 1) / 2),
-        extra_id_(voter_count + learner_count_min + 2) {
-    for (NodeId id = 1; id <= voter_count; ++id) {
-      new_voter_ids_.insert(id);
-    }
-  }
+        extra_id_(voter_count + learner_count_min + 2) {}
 
   /// Lets half of an even number of voters roll back, which is a minority once one more is promoted, and partitions the
   /// cluster during promotions.
@@ -43,20 +39,21 @@ class FaultInjector {
     end_faults();
   }
 
-  /// Returns whether all nodes apply new entries within 5 s after the last fault.
+  /// Returns whether all nodes apply new entries within 5 s after the last fault, unless they need `recover`.
   bool run_scenario() {
     for (int step = 0; step < 80; ++step) {
       inject_fault(pick_node());
       cluster_.run_for(draw_duration(draw_number(3) == 0 ? 20ms : 500ms));
       std::erase_if(rolled_back_ids_, [&](NodeId id) { return cluster_.is_caught_up(id); });
-      std::erase_if(new_voter_ids_, [&](NodeId id) { return cluster_.is_caught_up(id); });
     }
     end_faults();
     // The first wait also commits a pending removal of the extra node.
     std::vector<NodeId> permanent_ids = cluster_.get_node_ids();
     std::erase(permanent_ids, extra_id_);
-    return cluster_.wait_for_progress(permanent_ids, 5s) &&
-           cluster_.add_member(TestCluster::make_member(extra_id_, true), 5s) &&
+    if (!cluster_.wait_for_progress(permanent_ids, 5s)) {
+      return has_lost_quorum_of_logs();
+    }
+    return cluster_.add_member(TestCluster::make_member(extra_id_, true), 5s) &&
            cluster_.wait_for_progress(cluster_.get_node_ids(), 5s);
   }
 
@@ -66,6 +63,17 @@ class FaultInjector {
  private:
   std::uint64_t draw_number(std::uint64_t count) { return cluster_.random() % count; }
   Duration draw_duration(Duration limit) { return Duration(draw_number(limit.count())); }
+
+  /// A voter has lost its disk before others had copied the first log, which leaves a quorum of empty voters.
+  bool has_lost_quorum_of_logs() {
+    const auto empty_count =
+        std::ranges::count_if(std::views::iota(NodeId{1}, settings_.voter_count + 1), [&](NodeId id) {
+          const std::unique_ptr<Consensus>& consensus = cluster_.get_node(id).consensus;
+          return consensus && consensus->get_status().last_index == 0;
+        });
+    return !rolled_back_ids_.empty() && cluster_.get_history_size() > 0 &&
+           static_cast<std::size_t>(empty_count) >= get_quorum_size(settings_.voter_count);
+  }
 
   NodeId pick_node() {
     const std::vector<NodeId> ids = cluster_.get_node_ids();
@@ -218,11 +226,7 @@ class FaultInjector {
   }
 
   bool claim_rollback(NodeId id) {
-    // A quorum of empty voters needs `recover`, also if some of them have never had a log.
-    std::set<NodeId> empty_ids = new_voter_ids_;
-    empty_ids.merge(std::set(rolled_back_ids_));
-    empty_ids.insert(id);
-    if (rolled_back_ids_.size() < rollback_count_max_ && empty_ids.size() < get_quorum_size(settings_.voter_count)) {
+    if (rolled_back_ids_.size() < rollback_count_max_) {
       rolled_back_ids_.insert(id);
     }
     return rolled_back_ids_.contains(id);
@@ -271,7 +275,6 @@ class FaultInjector {
   bool has_promotion_faults_ = false;
   Duration ingress_delay_{};
   std::set<NodeId> rolled_back_ids_;
-  std::set<NodeId> new_voter_ids_;  ///< They have not caught up since the bootstrap.
   std::map<NodeId, SimulatedDisk::Files> old_files_;
 };
 

@@ -31,6 +31,22 @@ TEST(SlowFeed, is_left_through_the_similarity_gate) {
   EXPECT_EQ(cluster.get_player("p1").get_status().serving_site_id, "s2");
 }
 
+TEST(SlowFeed, sends_a_join_to_the_nearest_site_if_every_site_has_one) {
+  for (const double backhaul_ms : {180, 220, 260, 300}) {
+    SCOPED_TRACE(backhaul_ms);
+    Scenario scenario = create_street(2, 10);
+    scenario.sites[0].backhaul_ms = scenario.sites[1].backhaul_ms = backhaul_ms;
+    // By then, both feeds have settled after the cluster's start.
+    add_player(scenario, 0, 0).waypoints.front().time_s = 2;
+    SimulatedCluster cluster(scenario, get_tiny_game());
+    cluster.advance_time(2s);
+    ASSERT_TRUE(cluster.run_until_served_by("p1", "s1", 2s));
+    cluster.advance_time(2s);
+    cluster.get_site("s1").crash();
+    EXPECT_TRUE(cluster.run_until_served_by("p1", "s2", 2s));
+  }
+}
+
 TEST(SlowFeed, permits_joins_and_recoveries_if_every_site_has_one) {
   for (const double backhaul_ms : {180, 220, 260, 300}) {
     SCOPED_TRACE(backhaul_ms);
