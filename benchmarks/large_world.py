@@ -3,7 +3,7 @@
 
 For each phase it prints the duration, and for each voter and learner the longest event of its main thread in CPU time.
 The skipped ticks and commit latencies are in wall-clock time. Exits with 1 after an election, an event of over 16 ms
-outside the joins and a restore, or a catch-up of over 60 s.
+outside a restore, or a catch-up of over 60 s.
 """
 
 import argparse
@@ -160,8 +160,7 @@ class LargeWorld:
             "elections": election_count,
             "stolen_percent": round(100 * (after.stolen_ticks - before.stolen_ticks) /
                                     max(after.total_ticks - before.total_ticks, 1), 1)}), flush=True)
-        # All players join within 2 s, which loads every cell of the city on the learners.
-        self.has_failed |= election_count > 0 or (name not in ("joins", "restore") and long_event_count > 0)
+        self.has_failed |= election_count > 0 or (name != "restore" and long_event_count > 0)
         self.has_failed |= name == "catch-up" and duration_s > CATCH_UP_LIMIT_S
 
     def grow_world(self) -> None:

@@ -10,6 +10,8 @@ constexpr double late_tick_ratio_min = 0.4;
 /// Members that are this far behind have not been merely interrupted.
 constexpr Duration backlog_delay_min = 250ms;
 constexpr double backlog_tick_ratio_min = 0.1;
+/// The leader does its other work while inputs run ahead of their entry.
+constexpr double early_tick_ratio_max = 0.95;
 /// Inputs progress even while timers fill the ticks.
 constexpr double other_tick_ratio_max = 0.9;
 constexpr double other_ratio_tick_count = 16;
@@ -28,7 +30,7 @@ constexpr std::size_t initial_input_count_max = 256;
 
 void ApplyTimeLimit::add_sample(const SealSample& sample) {
   input_time_ = sample.input_time;
-  const Duration delay = sample.get_member_delay();
+  const Duration delay = std::max(sample.get_member_delay(), sample.confirmation_delay);
   base_delay_ = std::min(delay, base_delay_ + base_delay_increase);
   // A delay while few inputs wait has another cause.
   if (sample.queued_input_count < get_input_count_max() / 2) {
@@ -39,7 +41,7 @@ void ApplyTimeLimit::add_sample(const SealSample& sample) {
   }
   tick_ratio_ =
       std::clamp(tick_ratio_, delay > base_delay_ + backlog_delay_min ? backlog_tick_ratio_min : late_tick_ratio_min,
-                 tick_ratio_max);
+                 sample.are_inputs_early ? early_tick_ratio_max : tick_ratio_max);
   const double other_tick_ratio = std::min(1.0 * sample.other_apply_time / tick_period, other_tick_ratio_max);
   other_tick_ratio_ += (other_tick_ratio - other_tick_ratio_) / other_ratio_tick_count;
 }

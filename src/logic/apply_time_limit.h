@@ -9,8 +9,8 @@ namespace twinrender {
 struct SealSample;
 
 /// Bounds the inputs of an entry by the time that they take to apply, so that ticks continue however expensive the
-/// rules are. The time is at most 80% of what timers and other commands leave of a tick. It falls while the leader's
-/// other work or slower members need more.
+/// rules are. The time is at most 80% of what timers and other commands leave of a tick, or 95% while the rules run on
+/// other threads. It falls while the leader's other work or slower members need more.
 class ApplyTimeLimit {
  public:
   void add_sample(const SealSample& sample);

@@ -19,6 +19,8 @@ struct SealSample {
   std::size_t queued_input_size = 0;
   std::optional<Duration> input_time = Duration{};  ///< See InputApplier::get_input_time().
   Duration other_apply_time{};                      ///< Of the last applied entry, without its inputs.
+  bool are_inputs_early = false;                    ///< See InputApplier::was_entry_early().
+  Duration confirmation_delay{};  ///< By how much a quorum of the voters trails the leader in applying entries.
 
   /// Returns commit_delay, or by how much most feed nodes exceed their ordinary lag if that is more.
   [[nodiscard]] Duration get_member_delay() const;

@@ -58,8 +58,10 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
         peers_(peers),
         now_(now),
         replica_(game, static_cast<std::uint32_t>(extend_hash(0, settings.consensus.random_seed)),
-                 {.pool = settings.apply_pool, .read_clock = settings.read_processing_clock}),
-        feed_(state_, clock_.get_clock(), edges),
+                 {.pool = settings.apply_pool,
+                  .read_clock = settings.read_processing_clock,
+                  .handle_speculation_end = settings.report_speculation_end}),
+        feed_(state_, clock_.get_clock(), edges, settings.apply_pool),
         consensus_(now, settings.consensus, disk, *this, *this) {
     finish_event();
   }
@@ -70,12 +72,13 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   void apply_entry(TimePoint now, ByteView encoding) override {
     pacer_.record_entry(now, encoding.size());
     const TimePoint start_time = settings_.read_processing_clock();
-    const Duration& input_time = state_.get_input_applier().get_statistics().total_time;
-    const Duration previous_input_time = input_time;
+    const ApplyStatistics& inputs = state_.get_input_applier().get_statistics();
+    const ApplyStatistics previous_inputs = inputs;
     const TickEvents* events = replica_.apply_entry(encoding);
-    const Duration apply_time = settings_.read_processing_clock() - start_time;
+    const Duration apply_time = settings_.read_processing_clock() - start_time + std::exchange(preparation_time_, {}) +
+                                (inputs.early_time - previous_inputs.early_time);
     total_apply_time_ += apply_time;
-    other_apply_time_ = apply_time - (input_time - previous_input_time);
+    other_apply_time_ = apply_time - (inputs.total_time - previous_inputs.total_time);
     if (events == nullptr) {
       return;
     }
@@ -94,6 +97,20 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     if (seal_time && commit_latencies_.size() < commit_latency_count_max) {
       commit_latencies_.push_back(now - *seal_time);
     }
+  }
+
+  void prepare_entry(ByteView encoding) override {
+    const TimePoint start_time = settings_.read_processing_clock();
+    replica_.prepare_entry(encoding);
+    preparation_time_ = settings_.read_processing_clock() - start_time;
+    if (sequencer_) {
+      // The entry is in transit, and other threads run its inputs.
+      sequencer_->erase_retired_inputs();
+    }
+  }
+
+  [[nodiscard]] bool is_preparing_entry() const override {
+    return settings_.report_speculation_end && state_.get_input_applier().is_speculating();
   }
 
   void apply_recovery(ClusterId predecessor_id) override { replica_.apply_recovery(predecessor_id); }
@@ -450,7 +467,10 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
          .queued_input_count = sequencer_->get_queued_input_count(),
          .queued_input_size = sequencer_->get_queued_input_size(),
          .input_time = state_.get_input_applier().get_input_time(),
-         .other_apply_time = other_apply_time_});
+         .other_apply_time = other_apply_time_,
+         .are_inputs_early = state_.get_input_applier().was_entry_early(),
+         .confirmation_delay = get_tick_duration(static_cast<std::int64_t>(
+             state_.get_tick() - std::min(state_.get_tick(), confirmation_.get_confirmed_state().tick)))});
     sequencer_->set_limits(load_controller_->get_limits());
     sequencer_->set_input_count_max(load_controller_->get_input_count_max());
     if (sequencer_->get_in_flight_entry_count() >= in_flight_entry_count_max) {
@@ -577,6 +597,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   TimePoint now_;
   Replica replica_;
   Duration total_apply_time_{};
+  Duration preparation_time_{};  ///< Of the next entry.
   Duration other_apply_time_{};  ///< See SealSample.
   const LogicState& state_ = replica_.get_state();
   ClusterId cluster_id_ = 0;
@@ -649,6 +670,10 @@ void LogicNode::handle_backend_request(TimePoint now, BackendRequest request) {
 
 void LogicNode::handle_disk_completion(TimePoint now, const DiskCompletion& completion) {
   implementation_->process_event(now, [&] { implementation_->consensus_.handle_disk_completion(now, completion); });
+}
+
+void LogicNode::handle_speculation_end(TimePoint now) {
+  implementation_->process_event(now, [&] { implementation_->consensus_.handle_timeout(now); });
 }
 
 void LogicNode::handle_timeout(TimePoint now) {

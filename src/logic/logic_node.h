@@ -21,8 +21,11 @@ struct LogicSettings {
   std::uint32_t entry_size_limit_min = 64U << 10U;
   /// Measures the time that entries take to apply. In virtual time they take none.
   std::function<TimePoint()> read_processing_clock = [] { return TimePoint{}; };
-  /// Runs the inputs of thread-safe rules, and calls read_processing_clock. Null for serial apply.
+  /// Runs the inputs of thread-safe rules and builds the feed. It calls read_processing_clock. Null for one thread.
   TaskPool* apply_pool = nullptr;
+  /// A thread of apply_pool calls it, and must cause a call of LogicNode::handle_speculation_end(). If it is empty, the
+  /// node blocks until an entry's inputs have run.
+  std::function<void()> report_speculation_end;
 };
 
 struct LogicStatistics {
@@ -67,6 +70,7 @@ class LogicNode {
   /// The request must be within the limits of protocol/backend_commands.h.
   void handle_backend_request(TimePoint now, BackendRequest request);
   void handle_disk_completion(TimePoint now, const DiskCompletion& completion);
+  void handle_speculation_end(TimePoint now);
   void handle_timeout(TimePoint now);
   /// May change with every other call.
   [[nodiscard]] TimePoint get_deadline() const;

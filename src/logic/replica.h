@@ -20,6 +20,12 @@ class Replica {
   void apply_recovery(ClusterId predecessor_id) { state_.apply_recovery(predecessor_id); }
   void set_cluster_id(ClusterId cluster_id) { state_.set_cluster_id(cluster_id); }
 
+  /// See LogicState::prepare_entry().
+  void prepare_entry(ByteView encoding) {
+    if (!halt_) {
+      state_.prepare_entry(encoding);
+    }
+  }
   /// Takes an entry of any released version. Returns null once the replica has halted. The result is valid until the
   /// next call, and for as long as encoding.
   [[nodiscard]] const TickEvents* apply_entry(ByteView encoding);

@@ -53,7 +53,8 @@ bool Sequencer::add_command(const Command& command, ByteView encoding) {
 
 bool Sequencer::add_input(const InputCommand& command, ByteView encoding) {
   InputRecord* record = inputs_.find(command.session_id);
-  const bool is_in_flight = record != nullptr && record->incarnation_number == command.incarnation_number;
+  const bool is_in_flight = record != nullptr && record->input_number > retired_input_count_ &&
+                            record->incarnation_number == command.incarnation_number;
   const Session* session = is_in_flight ? nullptr : state_.get_sessions().find(command.session_id);
   if (!is_in_flight && (session == nullptr || session->incarnation_number != command.incarnation_number)) {
     return true;
@@ -188,28 +189,42 @@ void Sequencer::discard_last_entry() {
   session_changes_.discard_last_entry();
   // Repeats of the inputs that remain in flight are accepted again, and only a whole sequence identifies them.
   session_changes_.invalidate_all_sessions();
-  erase_records(sealed_entries_.back());
+  erase_inputs(sealed_entries_.back().input_session_ids, sealed_entries_.back().last_input_number);
+  erase_attaches(sealed_entries_.back());
   sealed_entries_.pop_back();
 }
 
 std::optional<TimePoint> Sequencer::retire_entry(Tick tick) {
+  erase_retired_inputs();
   std::optional<TimePoint> seal_time;
   for (; !sealed_entries_.empty() && sealed_entries_.front().tick <= tick; sealed_entries_.pop_front()) {
     seal_time = sealed_entries_.front().seal_time;
-    erase_records(sealed_entries_.front());
+    const EntryRecord& entry = sealed_entries_.front();
+    retired_input_count_ = entry.last_input_number;
+    retired_session_ids_.insert(retired_session_ids_.end(), entry.input_session_ids.begin(),
+                                entry.input_session_ids.end());
+    erase_attaches(entry);
     session_changes_.retire_entry();
   }
   return seal_time;
 }
 
-void Sequencer::erase_records(const EntryRecord& entry) {
-  inputs_.prefetch_records(entry.input_session_ids);
-  for (const SessionId session_id : entry.input_session_ids) {
+void Sequencer::erase_retired_inputs() {
+  erase_inputs(retired_session_ids_, retired_input_count_);
+  retired_session_ids_.clear();
+}
+
+void Sequencer::erase_inputs(std::span<const SessionId> session_ids, std::uint64_t last_input_number) {
+  inputs_.prefetch_records(session_ids);
+  for (const SessionId session_id : session_ids) {
     if (const InputRecord* record = inputs_.find(session_id);
-        record != nullptr && record->input_number <= entry.last_input_number) {
+        record != nullptr && record->input_number <= last_input_number) {
       inputs_.erase(session_id);
     }
   }
+}
+
+void Sequencer::erase_attaches(const EntryRecord& entry) {
   for (const AttachKey& key : entry.attaches) {
     attaches_.erase(key);
   }

@@ -38,6 +38,8 @@ class Sequencer {
   void discard_last_entry();
   /// Reports that the entry of tick has been applied. Returns the time of its sealing, if it was in flight.
   std::optional<TimePoint> retire_entry(Tick tick);
+  /// Frees the records of the retired entries' inputs, which the next retire_entry() otherwise does.
+  void erase_retired_inputs();
 
   [[nodiscard]] std::size_t get_in_flight_entry_count() const { return sealed_entries_.size(); }
   /// Returns the age of the oldest entry in flight, or 0.
@@ -88,7 +90,8 @@ class Sequencer {
   /// Moves the records of the dequeued inputs to commands, or to indexed_inputs where that encoding is valid.
   void encode_inputs(std::span<const QueuedInput> inputs, const EntryRecord& entry, Bytes& commands,
                      Bytes& indexed_inputs);
-  void erase_records(const EntryRecord& entry);
+  void erase_inputs(std::span<const SessionId> session_ids, std::uint64_t last_input_number);
+  void erase_attaches(const EntryRecord& entry);
 
   const LogicState& state_;
   FormatVersion format_version_ = state_.get_format_version();
@@ -110,7 +113,10 @@ class Sequencer {
   BackendQueue backend_queue_;
   std::vector<AttachKey> queued_attaches_;
   std::deque<EntryRecord> sealed_entries_;
+  /// A record up to retired_input_count_ counts as absent. Its session is in retired_session_ids_.
   IdTable<InputRecord> inputs_;
+  std::uint64_t retired_input_count_ = 0;
+  std::vector<SessionId> retired_session_ids_;
   PendingSessionChanges session_changes_;
   absl::flat_hash_set<AttachKey> attaches_;
 };

@@ -58,6 +58,30 @@ TEST(EntityStore, find_nearest_beyond_the_view_range_examines_only_nearby_entiti
   }
 }
 
+TEST(EntityStore, find_nearest_of_a_huge_range_skips_empty_space) {
+  constexpr std::int32_t limit = std::numeric_limits<std::int32_t>::max();
+  std::mt19937 random(1);
+  std::uniform_int_distribution coordinate(-500'000, 500'000);
+  EntityStore store(15'000);
+  std::vector<Entity> entities;
+  for (EntityId index = 0; index < 30'000; ++index) {
+    entities.push_back({.id = game_entity_bit | index, .position = {coordinate(random), coordinate(random)}});
+    store.put_entity(entities.back());
+  }
+  for (const WorldPosition position : {WorldPosition{limit, limit}, {-limit - 1, -limit - 1}, {-limit, 7}}) {
+    store.put_entity(entities.emplace_back(Entity{.id = game_entity_bit | entities.size(), .position = position}));
+  }
+  for (const WorldPosition center :
+       {WorldPosition{40'000'000, -30'000'000}, {limit, limit}, {-limit - 1, 1000}, {-1'000'000'000, -limit}}) {
+    for (const std::int32_t range_cm : {10'000'000, limit}) {
+      ASSERT_EQ(copy_entities(store.find_nearest(center, range_cm, 8)),
+                find_nearest_by_brute_force(entities, center, range_cm, 8));
+      std::vector<NearbyEntity> result;
+      EXPECT_LT(store.collect_nearest({center, range_cm, 8}, result), entities.size() / 20);
+    }
+  }
+}
+
 TEST(EntityStore, find_nearest_sees_changes_after_an_earlier_query) {
   constexpr std::int32_t range_cm = 15'000;
   std::mt19937 random(1);

@@ -173,14 +173,29 @@ struct Comparison {
   std::uint64_t failure_count = 0;
 };
 
+/// Which entry the parallel replica gets to prepare.
+enum class Preparation : std::uint8_t { none, next_entry, other_entry };
+
+/// Returns an entry of tick with a part of the commands, some of whose inputs have other payloads.
+Bytes encode_other_entry(Tick tick, std::vector<Command> commands, std::mt19937& random) {
+  std::erase_if(commands, [&](const Command& command) {
+    return !std::holds_alternative<InputCommand>(command) || random() % 200 == 0;
+  });
+  for (Command& command : commands) {
+    std::get<InputCommand>(command).payload.back() += random() % 10 == 0 ? 1 : 0;
+  }
+  const Bytes records = encode_commands(commands);
+  return encode_stored_message(TickEntry{.tick = tick, .commands = records}, tick_entry_version);
+}
+
 /// Seals random commands as a leader does, and applies each entry to a serial and a parallel replica.
 template <typename RulesGame>
-Comparison compare_replicas(const Workload& workload, std::uint32_t seed) {
+Comparison compare_replicas(const Workload& workload, std::uint32_t seed, Preparation preparation = Preparation::none) {
   const RulesGame serial_game(workload);
   const RulesGame parallel_game(workload);
+  TaskPool pool(thread_count);
   LogicState serial(serial_game.get_profile(), serial_game);
   LogicState parallel(parallel_game.get_profile(), parallel_game);
-  TaskPool pool(thread_count);
   parallel.set_apply_settings({.pool = &pool, .is_parallel_forced = true});
   Sequencer sequencer(serial);
   std::mt19937 random(seed);
@@ -214,10 +229,19 @@ Comparison compare_replicas(const Workload& workload, std::uint32_t seed) {
       encoding = sequencer.seal_entry({}, {.tick = tick});
     }
     const TickEntry entry = decode_message<TickEntry>(encoding).value();
+    if (preparation != Preparation::none) {
+      parallel.prepare_entry(preparation == Preparation::next_entry
+                                 ? encoding
+                                 : encode_other_entry(tick + (random() % 8 == 0 ? 1 : 0), commands, random));
+    }
+    // A node writes snapshots while the inputs run.
+    std::array<Bytes, 2> parts;
+    serial.append_snapshot_part(parts[0]);
+    parallel.append_snapshot_part(parts[1]);
     serial.apply_entry(entry);
     parallel.apply_entry(entry);
     sequencer.retire_entry(tick);
-    is_equal = describe_state(serial) == describe_state(parallel);
+    is_equal = describe_state(serial) == describe_state(parallel) && parts[0] == parts[1];
   }
   return {is_equal, parallel.get_applied_input_count(), parallel.get_input_applier().get_statistics(),
           parallel.get_rule_failures().count};
@@ -233,6 +257,21 @@ TEST(ParallelApply, equals_serial_apply_on_seeded_conflicting_workloads) {
       EXPECT_GT(result.statistics.repeated_input_count, result.input_count / 20);
       EXPECT_LT(result.statistics.repeated_input_count, result.input_count * 19 / 20);
       EXPECT_GT(result.failure_count, 0U);
+    }
+  }
+}
+
+TEST(ParallelApply, equals_serial_apply_if_inputs_run_ahead_of_their_entry_or_another) {
+  for (const Workload& workload : {Workload{20, 3, 100}, {150, 50, 30'000}, {300, 5000, 400'000}}) {
+    for (std::uint32_t seed = 1; seed <= 5; ++seed) {
+      for (const Preparation preparation : {Preparation::next_entry, Preparation::other_entry}) {
+        SCOPED_TRACE(fmt::format("session_count={} seed={} preparation={}", workload.session_count, seed,
+                                 static_cast<int>(preparation)));
+        const Comparison result = compare_replicas<RandomProgramGame>(workload, seed, preparation);
+        ASSERT_TRUE(result.is_equal);
+        EXPECT_GT(result.statistics.early_input_count,
+                  preparation == Preparation::next_entry ? result.input_count / 2 : 0);
+      }
     }
   }
 }
@@ -285,6 +324,44 @@ TEST(ParallelApply, starts_only_for_enough_expensive_inputs_of_thread_safe_rules
   EXPECT_EQ(count_speculated_inputs(game, 5000), 0U);
 }
 
+/// Every input reads an entity that a timer changes at each tick.
+class WeatherGame final : public MarkerGame {
+ public:
+  [[nodiscard]] bool is_thread_safe() const override { return true; }
+  Entity open_session(World& world, api::SessionId session_id, ByteView payload) const override {
+    world.set_timer(counter_id, 0);
+    return MarkerGame::open_session(world, session_id, payload);
+  }
+  void apply_input(World& world, api::SessionId session_id, ByteView payload) const override {
+    TimedGame::thread_time += 10us;
+    std::ignore = world.find_entity(counter_id);
+    MarkerGame::apply_input(world, session_id, payload);
+  }
+  void handle_timer(World& world, EntityId id) const override {
+    world.put_entity({.id = id, .position_tick = world.get_tick()});
+    world.set_timer(id, 0);
+  }
+};
+
+TEST(ParallelApply, repeats_no_input_serially_for_a_timer_whose_change_all_inputs_read) {
+  const WeatherGame game;
+  TaskPool pool(thread_count);
+  LogicState state(game.get_profile(), game);
+  state.set_apply_settings({.pool = &pool, .read_clock = [] { return TimedGame::thread_time; }});
+  for (std::uint32_t sequence = 0; sequence <= 4; ++sequence) {
+    std::vector<Command> commands;
+    for (std::uint32_t id = 1; id <= 500; ++id) {
+      commands.push_back(sequence == 0 ? Command(make_join(id, 1)) : make_tap(id, sequence));
+    }
+    const Bytes records = encode_commands(commands);
+    const TickEntry entry{.tick = state.get_tick() + 1, .commands = records};
+    state.prepare_entry(encode_stored_message(entry, tick_entry_version));
+    state.apply_entry(entry);
+  }
+  EXPECT_EQ(state.get_input_applier().get_statistics().speculated_input_count, 3 * 500U);
+  EXPECT_EQ(state.get_input_applier().get_statistics().repeated_input_count, 0U);
+}
+
 TEST(ThreadCountSelector, rarely_tries_parallel_apply_while_conflicts_make_it_slower) {
   constexpr std::size_t input_count = 1000;
   ThreadCountSelector selector;
@@ -304,6 +381,17 @@ TEST(ThreadCountSelector, rarely_tries_parallel_apply_while_conflicts_make_it_sl
   EXPECT_GT(count_parallel_runs(3ms), 560);
 }
 
+TEST(ThreadCountSelector, estimates_the_input_time_without_preempted_or_small_runs) {
+  ThreadCountSelector selector;
+  EXPECT_EQ(selector.get_input_time(), std::nullopt);
+  selector.record_serial_run(1, 1us);
+  selector.record_serial_run(1000, 10ms);
+  for (int run = 0; run < 3; ++run) {
+    selector.record_serial_run(900, 40ms);
+  }
+  EXPECT_EQ(selector.get_input_time(), 10us);
+}
+
 TEST(TaskPool, default_thread_count_stays_within_a_cpu_quota) {
   for (const auto& [core_count, expected] : {std::pair{0.5, 1U}, {1.9, 1U}, {2, 2U}, {3.5, 2U}, {32, 31U}}) {
     EXPECT_EQ(choose_apply_thread_count(core_count), expected);
@@ -315,7 +403,7 @@ TEST(TaskPool, runs_tasks_on_all_threads_at_once) {
   for (int loop = 0; loop < 100; ++loop) {
     std::latch arrivals(thread_count);
     std::vector<std::thread::id> thread_ids(thread_count);
-    pool.run_tasks(thread_count, thread_count, [&](std::size_t index) {
+    run_tasks(&pool, thread_count, thread_count, [&](std::size_t index) {
       arrivals.arrive_and_wait();
       thread_ids[index] = std::this_thread::get_id();
     });

@@ -59,6 +59,7 @@ TEST(DenseCell, a_logic_node_inserts_entities_in_linear_time) {
     }
     const CellKey key = store.get_grid().get_cell_key({});
     ViewedCell viewed_cell(store, key);
+    viewed_cell.load_rows();
     ASSERT_EQ(store.find_nearest({}, 100, 1).size(), 1U);
     std::vector<EntityChange> changes;
     for (EntityId index = 0; index < insertion_count; ++index) {

@@ -90,9 +90,9 @@ class FeedCluster : private MessageSender {
                                      .should_bootstrap = should_bootstrap,
                                      .snapshot_interval_entry_count = snapshot_interval_entry_count,
                                      .random_seed = ++start_count_};
-    node.logic.emplace(
-        now, LogicSettings{.consensus = settings, .read_processing_clock = [this] { return get_node_time(); }},
-        *node.game, node.disk, node, node);
+    LogicSettings logic_settings{.consensus = settings, .read_processing_clock = [this] { return get_node_time(); }};
+    edit_settings(logic_settings);
+    node.logic.emplace(now, logic_settings, *node.game, node.disk, node, node);
     node.processing_end_time = now + std::exchange(processing_time_, {});
     client.handle_connect(now, index);
   }
@@ -175,7 +175,8 @@ class FeedCluster : private MessageSender {
   TimePoint now{1000s};
   /// The transmission time on a node's egress, which its messages to all peers share.
   Duration peer_time_per_byte{};
-  std::uint64_t snapshot_interval_entry_count = 100;  ///< Of the next start.
+  std::uint64_t snapshot_interval_entry_count = 100;                          ///< Of the next start.
+  std::function<void(LogicSettings&)> edit_settings = [](LogicSettings&) {};  ///< Of the next start.
   MarkerGame game;
   std::vector<std::unique_ptr<Node>> nodes;
   FeedClient client;

@@ -6,8 +6,8 @@ namespace twinrender {
 
 /// If index starts a batch of inputs, starts loading the entities that the batch will probably read.
 /// try_call(SessionId, call) runs call, which may throw.
-void prefetch_input_batch(const GameLogic& logic, const EntityStore& entities, std::span<const SessionInput> inputs,
-                          std::size_t index, const auto& try_call) {
+void prefetch_input_batch(const GameLogic& logic, const EntityStore& entities, Tick tick,
+                          std::span<const SessionInput> inputs, std::size_t index, const auto& try_call) {
   if (index % command_batch_size != 0) {
     return;
   }
@@ -16,8 +16,7 @@ void prefetch_input_batch(const GameLogic& logic, const EntityStore& entities, s
   absl::InlinedVector<EntityId, command_batch_size> target_ids;
   for (const SessionInput& input : batch) {
     try_call(input.session_id, [&] {
-      target_ids.push_back(
-          logic.predict_input_target(*entities.find_entity(input.session_id), entities.get_tick(), input.payload));
+      target_ids.push_back(logic.predict_input_target(*entities.find_entity(input.session_id), tick, input.payload));
     });
   }
   entities.prefetch_entities(target_ids);

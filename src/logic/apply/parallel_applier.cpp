@@ -1,31 +1,37 @@
 #include "logic/apply/parallel_applier.h"
 
 #include "logic/apply/input_prefetch.h"
-#include "logic/apply/task_pool.h"
 
 namespace twinrender {
 namespace {
 
 /// The last task leaves the other threads idle for about half of its time.
 constexpr std::size_t tasks_per_thread = 16;
+constexpr std::size_t sampled_task_count = 16;
+
+/// Returns the number of inputs at the start of inputs that belong to session_id.
+std::size_t count_session_inputs(std::span<const SessionInput> inputs, SessionId session_id) {
+  return std::ranges::find_if(inputs, [&](const SessionInput& input) { return input.session_id != session_id; }) -
+         inputs.begin();
+}
 
 /// Returns the index after the transaction that contains the input at index.
 std::size_t find_transaction_end(std::span<const SessionInput> inputs, std::size_t index) {
-  const SessionId session_id = inputs[index].session_id;
-  while (index < inputs.size() && inputs[index].session_id == session_id) {
-    ++index;
-  }
-  return index;
+  return index + count_session_inputs(inputs.subspan(index), inputs[index].session_id);
 }
 
-void speculate_inputs(const GameLogic& logic, const RulesWorld& base, std::span<const SessionInput> inputs,
+bool has_same_payload(const SessionInput& first, const SessionInput& second) {
+  return std::ranges::equal(first.payload, second.payload);
+}
+
+void speculate_inputs(const GameLogic& logic, const EntityStore& entities, std::span<const SessionInput> inputs,
                       SpeculativeWorld& world) {
-  world.reset(base);
   for (std::size_t start = 0, end = 0; start < inputs.size(); start = end) {
     end = find_transaction_end(inputs, start);
     world.run_transaction([&] {
       for (std::size_t index = start; index < end; ++index) {
-        prefetch_input_batch(logic, base.get_entities(), inputs, index, [](SessionId, const auto& call) { call(); });
+        prefetch_input_batch(logic, entities, world.get_tick(), inputs, index,
+                             [](SessionId, const auto& call) { call(); });
         logic.apply_input(world, inputs[index].session_id, inputs[index].payload);
       }
     });
@@ -34,52 +40,111 @@ void speculate_inputs(const GameLogic& logic, const RulesWorld& base, std::span<
 
 }  // namespace
 
-std::size_t ParallelApplier::assign_tasks(std::span<const SessionInput> inputs, std::size_t thread_count) {
+void ParallelApplier::assign_tasks(std::span<const SessionInput> inputs, std::size_t thread_count) {
   // A batch is as much as the processor prefetches at once.
   const std::size_t task_size = std::min(inputs.size() / (tasks_per_thread * thread_count) + 1, command_batch_size);
-  std::size_t task_count = 0;
-  for (; !inputs.empty(); ++task_count) {
+  for (task_count_ = 0; !inputs.empty(); ++task_count_) {
     const std::size_t end = find_transaction_end(inputs, std::min(task_size, inputs.size()) - 1);
-    (task_count < tasks_.size() ? tasks_[task_count] : tasks_.emplace_back()).inputs = inputs.first(end);
+    (task_count_ < tasks_.size() ? tasks_[task_count_] : tasks_.emplace_back()).inputs = inputs.first(end);
     inputs = inputs.subspan(end);
   }
-  return task_count;
 }
 
-ParallelApplier::Result ParallelApplier::apply_inputs(const GameLogic& logic, RulesWorld& world,
-                                                      std::span<const SessionInput> inputs,
-                                                      const ApplySettings& settings, std::size_t thread_count) {
-  const std::size_t task_count = assign_tasks(inputs, thread_count);
-  world.get_entities().prepare_concurrent_reads();
-  const TimePoint speculation_start_time = settings.read_clock();
-  settings.pool->run_tasks(task_count, thread_count, [&](std::size_t task_index) {
-    Task& task = tasks_[task_index];
-    const TimePoint start_time = settings.read_clock();
-    speculate_inputs(logic, world, task.inputs, task.world);
-    task.time = settings.read_clock() - start_time;
-  });
-  Result result{.speculation_time = settings.read_clock() - speculation_start_time};
+void ParallelApplier::start_speculation(const GameLogic& logic, const RulesWorld& base, Tick tick,
+                                        std::span<const SessionInput> inputs, const ApplySettings& settings,
+                                        std::size_t thread_count, std::function<void()> handle_end) {
+  start_time_ = settings.read_clock();
+  assign_tasks(inputs, thread_count);
+  const EntityStore& entities = base.get_entities();
+  entities.prepare_concurrent_reads();
+  const auto run_task = [this, &logic, &entities, &backend = base.get_backend(), &settings, tick](std::size_t index) {
+    Task& task = tasks_[index];
+    task.start_time = settings.read_clock();
+    task.world.reset(entities, backend, tick);
+    speculate_inputs(logic, entities, task.inputs, task.world);
+    task.end_time = settings.read_clock();
+  };
+  loop_ = std::make_shared<TaskLoop>(task_count_, run_task, std::move(handle_end));
+  settings.pool->start_loop(loop_, thread_count);
   written_ids_.clear();
   written_ids_.reserve(inputs.size());
-  for (std::size_t task_index = 0; task_index < task_count; ++task_index) {
-    result.rule_time += tasks_[task_index].time;
-    result.repeated_input_count += commit_task(logic, world, tasks_[task_index]);
+  // The first step of a later tick discards the record of the changes.
+  recorded_change_count_ = tick == entities.get_tick() ? entities.get_changes().size() : 0;
+}
+
+void ParallelApplier::finish_speculation() {
+  if (loop_ != nullptr) {
+    loop_->finish_tasks();
   }
+}
+
+void ParallelApplier::discard_speculation() {
+  if (const std::shared_ptr<TaskLoop> loop = std::exchange(loop_, nullptr)) {
+    loop->cancel_tasks();
+    loop->finish_tasks();
+  }
+}
+
+void ParallelApplier::record_changes(const RulesWorld& world) {
+  const std::span<const EntityChange> changes = world.get_entities().get_changes();
+  for (const EntityChange& change : changes.subspan(std::exchange(recorded_change_count_, changes.size()))) {
+    written_ids_.insert(change.id);
+  }
+}
+
+double ParallelApplier::estimate_invalid_ratio(const RulesWorld& world) {
+  record_changes(world);
+  double transaction_count = 0;
+  double invalid_count = 0;
+  for (std::size_t task_index = 0; task_index < task_count_; task_index += task_count_ / sampled_task_count + 1) {
+    const SpeculativeWorld& task_world = tasks_[task_index].world;
+    for (std::size_t index = 0; index < task_world.get_transaction_count(); ++index) {
+      ++transaction_count;
+      invalid_count += task_world.are_reads_current(index, world, written_ids_) ? 0 : 1;
+    }
+  }
+  return invalid_count / transaction_count;
+}
+
+ParallelApplier::Result ParallelApplier::commit_inputs(const GameLogic& logic, RulesWorld& world,
+                                                       std::span<const SessionInput> inputs) {
+  loop_ = nullptr;
+  record_changes(world);
+  Result result{.input_count = inputs.size()};
+  for (std::size_t index = 0; index < task_count_; ++index) {
+    // Each step loads what the next one reads, from the caches of other cores and then from memory.
+    if (index + 3 < task_count_) {
+      prefetch_object(tasks_[index + 3]);
+    }
+    if (index + 2 < task_count_) {
+      tasks_[index + 2].world.prefetch_logs();
+    }
+    if (index + 1 < task_count_) {
+      tasks_[index + 1].world.prefetch_written_records();
+    }
+    const Task& task = tasks_[index];
+    result.rule_time += task.end_time - task.start_time;
+    result.speculation_time = std::max(result.speculation_time, task.end_time - start_time_);
+    result.repeated_input_count += commit_task(logic, world, task, inputs);
+  }
+  result.input_count -= inputs.size();
   return result;
 }
 
-std::size_t ParallelApplier::commit_task(const GameLogic& logic, RulesWorld& world, const Task& task) {
-  task.world.prefetch_commits();
+std::size_t ParallelApplier::commit_task(const GameLogic& logic, RulesWorld& world, const Task& task,
+                                         std::span<const SessionInput>& inputs) {
   std::size_t repeated_count = 0;
-  for (std::size_t start = 0, end = 0, transaction_index = 0; start < task.inputs.size(); start = end) {
+  for (std::size_t start = 0, end = 0, index = 0; start < task.inputs.size(); start = end, ++index) {
     end = find_transaction_end(task.inputs, start);
-    if (!task.world.try_commit(transaction_index++, world, written_ids_)) {
-      const std::size_t change_count = world.get_entities().get_changes().size();
-      apply_inputs_serially(logic, world, task.inputs.subspan(start, end - start));
-      for (const EntityChange& change : world.get_entities().get_changes().subspan(change_count)) {
-        written_ids_.insert(change.id);
-      }
-      repeated_count += end - start;
+    const std::span speculated = task.inputs.subspan(start, end - start);
+    const std::span actual = inputs.first(count_session_inputs(inputs, speculated.front().session_id));
+    inputs = inputs.subspan(actual.size());
+    if (std::ranges::equal(actual, speculated, has_same_payload) && task.world.try_commit(index, world, written_ids_)) {
+      recorded_change_count_ = world.get_entities().get_changes().size();
+    } else {
+      apply_inputs_serially(logic, world, actual);
+      record_changes(world);
+      repeated_count += actual.size();
     }
   }
   return repeated_count;

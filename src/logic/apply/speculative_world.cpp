@@ -2,9 +2,10 @@
 
 namespace twinrender {
 
-void SpeculativeWorld::reset(const RulesWorld& base) {
-  store_ = &base.get_entities();
-  set_backend(base.get_backend());
+void SpeculativeWorld::reset(const EntityStore& entities, const BackendState& backend, Tick tick) {
+  store_ = &entities;
+  tick_ = tick;
+  set_backend(backend);
   effects_.clear();
   reads_.clear();
   writes_.clear();
@@ -102,38 +103,43 @@ void SpeculativeWorld::set_timer(EntityId id, api::Tick tick) {
   writes_.push_back({.kind = WriteKind::set_timer, .timer_tick = tick, .entity = {.id = id}});
 }
 
-void SpeculativeWorld::prefetch_commits() const {
+void SpeculativeWorld::prefetch_logs() const {
+  prefetch_span(std::span(reads_));
+  prefetch_span(std::span(transaction_ends_));
+  // The processor continues a sequential read by itself.
+  prefetch_span(std::span(writes_).first(std::min<std::size_t>(writes_.size(), 8)));
+}
+
+void SpeculativeWorld::prefetch_written_records() const {
   for (const Write& write : writes_) {
     write.kind == WriteKind::update_entity ? store_->prefetch_record(write.record_index)
                                            : store_->prefetch_slots(write.entity.id);
   }
-  prefetch_span(std::span(reads_));
-  prefetch_span(std::span(transaction_ends_));
 }
 
-bool SpeculativeWorld::try_commit(std::size_t transaction_index, RulesWorld& world, WrittenIds& written_ids) const {
-  const TransactionEnd& start = transaction_ends_[transaction_index];
-  const TransactionEnd& end = transaction_ends_[transaction_index + 1];
-  const auto get_slice = [&](const auto& log, std::size_t TransactionEnd::* count) {
-    return std::span(log).subspan(start.*count, end.*count - start.*count);
-  };
+bool SpeculativeWorld::are_reads_current(std::size_t transaction_index, const RulesWorld& world,
+                                         const WrittenIds& written_ids) const {
   const auto is_written = [&](EntityId id) { return written_ids.contains(id); };
   const auto has_other_result = [&](const Query& query) {
     std::vector<NearbyEntity> result;
     store_->collect_nearest(query.query, result);
     return result != query.result;
   };
-  if (end.is_abandoned || std::ranges::any_of(get_slice(reads_, &TransactionEnd::read_count), is_written) ||
-      std::ranges::any_of(get_slice(queries_, &TransactionEnd::query_count), has_other_result)) {
+  const auto is_outdated = [&](const CallEffects& effects) { return !effects.is_current(world.get_backend()); };
+  return std::ranges::none_of(get_slice(reads_, transaction_index, &TransactionEnd::read_count), is_written) &&
+         std::ranges::none_of(get_slice(queries_, transaction_index, &TransactionEnd::query_count), has_other_result) &&
+         std::ranges::none_of(get_slice(effects_, transaction_index, &TransactionEnd::effect_count), is_outdated);
+}
+
+bool SpeculativeWorld::try_commit(std::size_t transaction_index, RulesWorld& world, WrittenIds& written_ids) const {
+  if (transaction_ends_[transaction_index + 1].is_abandoned ||
+      !are_reads_current(transaction_index, world, written_ids)) {
     return false;
   }
-  for (const CallEffects& effects : get_slice(effects_, &TransactionEnd::effect_count)) {
-    if (!effects.is_current(world.get_backend())) {
-      return false;
-    }
+  for (const CallEffects& effects : get_slice(effects_, transaction_index, &TransactionEnd::effect_count)) {
     world.apply_effects(effects);
   }
-  for (const Write& write : get_slice(writes_, &TransactionEnd::write_count)) {
+  for (const Write& write : get_slice(writes_, transaction_index, &TransactionEnd::write_count)) {
     switch (write.kind) {
       case WriteKind::update_entity:
         world.get_mutable_entities().commit_update(write.entity, write.update, write.record_index);

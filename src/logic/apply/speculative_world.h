@@ -16,8 +16,8 @@ using WrittenIds = absl::flat_hash_set<EntityId>;
 /// A transaction is valid if it would read the same after its predecessors. Its writes are then those of a serial run.
 class SpeculativeWorld final : public EffectWorld {
  public:
-  /// Discards all transactions.
-  void reset(const RulesWorld& base);
+  /// Discards all transactions. The next ones run at tick.
+  void reset(const EntityStore& entities, const BackendState& backend, Tick tick);
   /// Runs call, which calls the rules with this world, as the next transaction.
   void run_transaction(const auto& call) {
     try {
@@ -29,12 +29,17 @@ class SpeculativeWorld final : public EffectWorld {
     finish_transaction();
   }
 
-  /// Starts loading what try_commit() will use.
-  void prefetch_commits() const;
+  [[nodiscard]] std::size_t get_transaction_count() const { return transaction_ends_.size() - 1; }
+  /// These two start loading what try_commit() will use. The second reads what the first loads.
+  void prefetch_logs() const;
+  void prefetch_written_records() const;
+  /// Returns whether a transaction would read the same from world, in which written_ids have changed since it ran.
+  [[nodiscard]] bool are_reads_current(std::size_t transaction_index, const RulesWorld& world,
+                                       const WrittenIds& written_ids) const;
   /// Applies the writes of a transaction to world and adds them to written_ids, unless it is invalid.
   [[nodiscard]] bool try_commit(std::size_t transaction_index, RulesWorld& world, WrittenIds& written_ids) const;
 
-  [[nodiscard]] api::Tick get_tick() const override { return store_->get_tick(); }
+  [[nodiscard]] api::Tick get_tick() const override { return tick_; }
   [[nodiscard]] const Entity* find_entity(EntityId id) const override;
   [[nodiscard]] std::vector<const Entity*> find_nearest(WorldPosition center, std::int32_t range_cm,
                                                         std::size_t count_max) const override;
@@ -78,12 +83,20 @@ class SpeculativeWorld final : public EffectWorld {
     bool is_written = false;
   };
 
+  template <typename Value>
+  [[nodiscard]] std::span<const Value> get_slice(const std::vector<Value>& log, std::size_t transaction_index,
+                                                 std::size_t TransactionEnd::* count) const {
+    return std::span(log)
+        .first(transaction_ends_[transaction_index + 1].*count)
+        .subspan(transaction_ends_[transaction_index].*count);
+  }
   /// Returns the transaction's copy of an entity, and records the read at the first call.
   [[nodiscard]] LocalEntity& load_entity(EntityId id) const;
   void write_entity(EntityId id, const std::optional<Entity>& value);
   void finish_transaction();
 
   const EntityStore* store_ = nullptr;
+  Tick tick_ = 0;
   mutable std::vector<EntityId> reads_;
   std::vector<Write> writes_;
   mutable std::vector<Query> queries_;

@@ -1,7 +1,6 @@
 #include "logic/apply/thread_count_selector.h"
 
 #include <algorithm>
-#include <span>
 
 namespace twinrender {
 namespace {
@@ -16,18 +15,19 @@ constexpr std::size_t retry_interval_run_count = 30;
 
 }  // namespace
 
-std::optional<Duration> ThreadCountSelector::RecentTimes::get_median() const {
-  if (count_ == 0) {
-    return std::nullopt;
+std::optional<Duration> ThreadCountSelector::RecentTimes::estimate_input_time() const {
+  const std::size_t count_max = std::ranges::max(runs_, {}, &Run::input_count).input_count;
+  std::optional<Duration> input_time;
+  for (const auto& [input_count, time] : runs_) {
+    if (2 * input_count > count_max) {
+      input_time = std::min(input_time.value_or(Duration::max()), time / static_cast<std::int64_t>(input_count));
+    }
   }
-  std::array times = times_;
-  const std::span valid_times(times.data(), std::min(count_, times.size()));
-  std::ranges::sort(valid_times);
-  return valid_times[(valid_times.size() - 1) / 2];
+  return input_time;
 }
 
 std::size_t ThreadCountSelector::select_thread_count(std::size_t input_count, std::size_t thread_count_max) const {
-  const Duration rule_time = rule_times_.get_median().value_or(Duration{});
+  const Duration rule_time = rule_times_.estimate_input_time().value_or(Duration{});
   if (rule_time < parallel_rule_time_min || remaining_serial_run_count_ > 0) {
     return 1;
   }
@@ -36,14 +36,14 @@ std::size_t ThreadCountSelector::select_thread_count(std::size_t input_count, st
 }
 
 void ThreadCountSelector::record_serial_run(std::size_t input_count, Duration elapsed_time) {
-  rule_times_.add_time(elapsed_time / static_cast<std::int64_t>(input_count));
-  elapsed_times_.add_time(elapsed_time / static_cast<std::int64_t>(input_count));
+  rule_times_.add_run(input_count, elapsed_time);
+  elapsed_times_.add_run(input_count, elapsed_time);
   remaining_serial_run_count_ -= std::min<std::size_t>(remaining_serial_run_count_, 1);
 }
 
 void ThreadCountSelector::record_parallel_run(std::size_t input_count, Duration elapsed_time, Duration rule_time) {
-  rule_times_.add_time(rule_time / static_cast<std::int64_t>(input_count));
-  elapsed_times_.add_time(elapsed_time / static_cast<std::int64_t>(input_count));
+  rule_times_.add_run(input_count, rule_time);
+  elapsed_times_.add_run(input_count, elapsed_time);
   unprofitable_run_count_ = elapsed_time > rule_time ? unprofitable_run_count_ + 1 : 0;
   if (unprofitable_run_count_ >= unprofitable_run_count_max) {
     remaining_serial_run_count_ = retry_interval_run_count;

@@ -16,18 +16,24 @@ class ThreadCountSelector {
   /// rule_time is the sum over the threads.
   void record_parallel_run(std::size_t input_count, Duration elapsed_time, Duration rule_time);
   /// Returns the elapsed time per input of recent runs, if there were any.
-  [[nodiscard]] std::optional<Duration> get_input_time() const { return elapsed_times_.get_median(); }
+  [[nodiscard]] std::optional<Duration> get_input_time() const { return elapsed_times_.estimate_input_time(); }
 
  private:
-  /// A median ignores the runs in which a thread was preempted.
   class RecentTimes {
    public:
-    void add_time(Duration time) { times_[count_++ % times_.size()] = time; }
-    [[nodiscard]] std::optional<Duration> get_median() const;
+    void add_run(std::size_t input_count, Duration time) { runs_[run_count_++ % runs_.size()] = {input_count, time}; }
+    /// Preemption only lengthens a run, so this is the least time per input. Runs with under half the inputs of the
+    /// largest do not count, since a few inputs may all be cheap.
+    [[nodiscard]] std::optional<Duration> estimate_input_time() const;
 
    private:
-    std::array<Duration, 5> times_{};
-    std::size_t count_ = 0;
+    struct Run {
+      std::size_t input_count = 0;
+      Duration time{};
+    };
+
+    std::array<Run, 5> runs_{};
+    std::size_t run_count_ = 0;
   };
 
   RecentTimes rule_times_;  ///< Per input, on one thread.

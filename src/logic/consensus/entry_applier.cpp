@@ -38,7 +38,13 @@ void EntryApplier::apply_entries(TimePoint now) {
   if (postponed_index_ == last_index && applied_position_.index < last_index) {
     return;
   }
-  for (std::size_t size = 0; !is_halted_ && applied_position_.index < last_index && size < applied_size_limit;) {
+  bool is_waiting = false;
+  for (std::size_t size = 0; !is_halted_ && size < applied_size_limit;) {
+    prepare_next_entry();
+    is_waiting = state_machine_.is_preparing_entry();
+    if (is_waiting || applied_position_.index >= last_index) {
+      break;
+    }
     applied_position_ = log.get_position(applied_position_.index + 1);
     if (const EntryView entry = log.get_entry(applied_position_.index); entry.kind == EntryKind::command) {
       size += entry.data.size();
@@ -47,8 +53,21 @@ void EntryApplier::apply_entries(TimePoint now) {
       state_machine_.apply_recovery(founding->predecessor_id);
     }
   }
-  deadline_ = applied_position_.index < last_index ? now : never;
+  deadline_ = applied_position_.index < last_index && !is_waiting ? now : never;
   postponed_index_ = deadline_ != never ? last_index : 0;
+  prepare_next_entry();
+}
+
+void EntryApplier::prepare_next_entry() {
+  const MemoryLog& log = context_.log;
+  const LogIndex index = applied_position_.index + 1;
+  if (is_halted_ || index > log.get_last_index() ||
+      std::exchange(prepared_position_, log.get_position(index)) == log.get_position(index)) {
+    return;
+  }
+  if (const EntryView entry = log.get_entry(index); entry.kind == EntryKind::command) {
+    state_machine_.prepare_entry(entry.data);
+  }
 }
 
 void EntryApplier::rewind_to(LogIndex index) {

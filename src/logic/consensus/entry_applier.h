@@ -42,6 +42,8 @@ class EntryApplier {
     Duration last_part_apply_time{};  ///< The state machine's total.
   };
 
+  /// Announces the log's next entry to the state machine, if it has not yet done so.
+  void prepare_next_entry();
   /// Returns true after the last part.
   [[nodiscard]] bool append_due_parts(PartialSnapshot& snapshot);
   [[nodiscard]] bool is_snapshot_due() const;
@@ -49,6 +51,7 @@ class EntryApplier {
   ConsensusContext& context_;
   ReplicatedStateMachine& state_machine_;
   LogPosition applied_position_;
+  LogPosition prepared_position_;
   std::optional<PartialSnapshot> partial_snapshot_;
   Bytes part_;                      ///< A buffer of append_due_parts().
   Duration snapshot_apply_time_{};  ///< The state machine's total at the start of the last snapshot.

@@ -4,8 +4,8 @@
 
 namespace twinrender {
 
-FeedServer::FeedServer(const LogicState& state, const TickClock& clock, MessageSender& sender)
-    : state_(state), clock_(clock), sender_(sender), builder_(state) {}
+FeedServer::FeedServer(const LogicState& state, const TickClock& clock, MessageSender& sender, TaskPool* pool)
+    : state_(state), clock_(clock), sender_(sender), builder_(state, pool) {}
 
 bool FeedServer::handle_request(TimePoint now, ConnectionId connection_id, const FeedRequest& request,
                                 Duration unconfirmed_clock_lead) {
@@ -68,7 +68,7 @@ void FeedServer::set_members(std::span<const Member> members) {
     }
   }
   changed_members_ = nodes;
-  builder_.set_members(std::move(nodes));
+  builder_.set_members(nodes);
 }
 
 void FeedServer::change_subscription(Connection& connection, SubscriptionId subscription_id) {
@@ -97,24 +97,16 @@ void FeedServer::send_tick(TimePoint now, const TickEvents& events) {
   if (events.is_world_replaced) {
     suspend_subscriptions();
   }
-  builder_.add_tick(events, [&] { send_complete_updates(now); });
-  send_complete_updates(now);
+  builder_.build_updates(events, clock_.read(now), [this](std::vector<UpdateShards::Update> updates) {
+    // The smallest updates leave first, so that no edge waits for one that sees more.
+    std::ranges::sort(updates, {},
+                      [](const auto& update) { return std::pair(update.message.size(), update.connection_id); });
+    for (auto& [connection_id, message] : updates) {
+      queue_update(connection_id, std::move(message));
+    }
+  });
   for (auto& [connection_id, connection] : connections_) {
     try_start_stream(now, connection_id, connection);
-  }
-}
-
-void FeedServer::send_complete_updates(TimePoint now) {
-  // The smallest updates leave first, so that no edge waits for one that sees more.
-  std::vector<std::pair<ConnectionId, Bytes>> updates;
-  for (const auto& [connection_id, connection] : connections_) {
-    if (connection.is_streaming && builder_.has_complete_update(connection.boot_id)) {
-      updates.emplace_back(connection_id, take_update(now, connection));
-    }
-  }
-  std::ranges::stable_sort(updates, {}, [](const auto& update) { return update.second.size(); });
-  for (auto& [connection_id, message] : updates) {
-    queue_update(connection_id, std::move(message));
   }
 }
 
@@ -142,13 +134,14 @@ void FeedServer::try_start_stream(TimePoint now, ConnectionId connection_id, Con
   const Duration snapshot_interval = tick_period / static_cast<int>(get_snapshots_per_tick_max(connections_.size()));
   if (snapshot_allowance_.get_balance(now) >= snapshot_interval) {
     connection.is_streaming = true;
-    const std::size_t entity_count =
-        builder_.add_edge(connection.boot_id, connection.visible_entity_count_max, connection.site_position);
+    auto [snapshot, entity_count] = builder_.add_edge({connection_id, connection.subscription_id, connection.boot_id,
+                                                       connection.visible_entity_count_max, connection.site_position},
+                                                      clock_.read(now));
     const Duration entity_interval =
         Duration(tick_period) * static_cast<std::int64_t>(entity_count) / subscribed_entities_per_tick_max;
     snapshot_allowance_.spend(now, std::max(snapshot_interval, entity_interval));
     ++statistics_.snapshot_count;
-    queue_update(connection_id, take_update(now, connection));
+    queue_update(connection_id, std::move(snapshot));
   }
 }
 
@@ -156,10 +149,6 @@ void FeedServer::stop_stream(Connection& connection) {
   if (std::exchange(connection.is_streaming, false)) {
     builder_.remove_edge(connection.boot_id);
   }
-}
-
-Bytes FeedServer::take_update(TimePoint now, const Connection& connection) {
-  return builder_.take_update(connection.boot_id, connection.subscription_id, clock_.read(now));
 }
 
 void FeedServer::queue_update(ConnectionId connection_id, Bytes message) {
@@ -185,7 +174,7 @@ void FeedServer::set_confirmed_tick(Tick confirmed_tick, Tick rejected_tick) {
   if (std::exchange(confirmed_tick_, confirmed_tick) == confirmed_tick) {
     return;
   }
-  // As in send_complete_updates(), the smallest updates leave first.
+  // As in send_tick(), the smallest updates leave first.
   std::vector<std::pair<std::size_t, ConnectionId>> update_sizes;
   for (auto& [connection_id, connection] : connections_) {
     std::deque<HeldUpdate>& updates = connection.held_updates;

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "logic/feed/send_window.h"
-#include "logic/feed/update_builder.h"
+#include "logic/feed/update_shards.h"
 #include "protocol/burst_allowance.h"
 #include "protocol/environment.h"
 
@@ -29,7 +29,8 @@ struct FeedServerStatistics {
 /// A logic node's side of the feed: the edges' connections, their subscriptions and flow control.
 class FeedServer {
  public:
-  FeedServer(const LogicState& state, const TickClock& clock, MessageSender& sender);
+  /// pool, if any, builds the updates.
+  FeedServer(const LogicState& state, const TickClock& clock, MessageSender& sender, TaskPool* pool = nullptr);
 
   /// Handles everything in request except its commands. Returns false if request is malformed.
   /// A pong without a subscription omits unconfirmed_clock_lead, since an edge follows its most advanced node.
@@ -80,17 +81,15 @@ class FeedServer {
   };
 
   void change_subscription(Connection& connection, SubscriptionId subscription_id);
-  void send_complete_updates(TimePoint now);
   void try_start_stream(TimePoint now, ConnectionId connection_id, Connection& connection);
   void stop_stream(Connection& connection);
-  [[nodiscard]] Bytes take_update(TimePoint now, const Connection& connection);
   void queue_update(ConnectionId connection_id, Bytes message);
   void send_confirmed_updates(ConnectionId connection_id, Connection& connection);
 
   const LogicState& state_;
   const TickClock& clock_;
   MessageSender& sender_;
-  UpdateBuilder builder_;
+  UpdateShards builder_;
   std::map<ConnectionId, Connection> connections_;
   /// The view_range_cm of each connection that is refused for it.
   std::map<ConnectionId, std::int32_t> refused_view_ranges_cm_;

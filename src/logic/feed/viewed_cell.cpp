@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "logic/feed/interest_map.h"
 #include "protocol/feed_messages.h"
 #include "world/sorted_ids.h"
 
@@ -25,16 +26,23 @@ std::uint8_t* copy_patch(ByteView patches, std::size_t size, std::uint8_t* outpu
 
 }  // namespace
 
-ViewedCell::ViewedCell(const EntityStore& entities, CellKey key)
-    : entities_(entities), key_(key), ids_(entities.list_cell_entity_ids(key)) {
+void ViewedCell::load_rows() {
+  is_loaded_ = true;
+  ids_ = entities_.list_cell_entity_ids(key_);
   resize_rows(ids_.size());
   const std::span<const EntityId> ids = ids_;
   for (std::size_t index = 0; index < ids.size(); ++index) {
     if (index % batch_size == 0) {
-      entities.prefetch_entities(ids.subspan(index, std::min(batch_size, ids.size() - index)));
+      entities_.prefetch_entities(ids.subspan(index, std::min(batch_size, ids.size() - index)));
     }
-    tiles_[index] = find_tile(entities.find_entity(ids[index]));
+    tiles_[index] = find_tile(entities_.find_entity(ids[index]));
   }
+  count_tiles();
+}
+
+void ViewedCell::set_crowded(bool is_crowded) {
+  is_crowded_ = is_crowded;
+  count_tiles();
 }
 
 CellView* ViewedCell::find_view(const CellViewer& viewer) {
@@ -42,9 +50,15 @@ CellView* ViewedCell::find_view(const CellViewer& viewer) {
   return view == views_.end() ? nullptr : view;
 }
 
-bool ViewedCell::acquire_view(CellViewer& viewer) {
-  CellView* view = find_view(viewer);
-  return (view != nullptr ? *view : views_.emplace_back(CellView{&viewer})).reference_count++ == 0;
+CellView* ViewedCell::acquire_view(CellViewer& viewer) {
+  if (CellView* view = find_view(viewer)) {
+    ++view->reference_count;
+    return nullptr;
+  }
+  CellView& view = views_.emplace_back();
+  view.viewer = &viewer;
+  view.reference_count = 1;
+  return &view;
 }
 
 bool ViewedCell::release_view(const CellViewer& viewer) {
@@ -80,8 +94,9 @@ TileIndex ViewedCell::find_tile(const Entity* entity) const {
   return find_index(north) * tiles_per_side + find_index(east);
 }
 
-const TileCounts& ViewedCell::track_tile_counts() {
-  if (tile_counts_ == nullptr) {
+/// Once the counts exist, add_changes() keeps them current.
+void ViewedCell::count_tiles() {
+  if (is_loaded_ && is_crowded_ && tile_counts_ == nullptr) {
     tile_counts_ = std::make_unique<TileCounts>();
     for (const TileIndex tile : tiles_) {
       if (tile != no_tile) {
@@ -89,7 +104,6 @@ const TileCounts& ViewedCell::track_tile_counts() {
       }
     }
   }
-  return *tile_counts_;
 }
 
 void ViewedCell::resize_rows(std::size_t row_count) {
@@ -136,6 +150,7 @@ void ViewedCell::add_changes(std::span<const EntityChange> changes, RowChanges& 
     }
     if (tile_counts_ != nullptr && has_row) {
       --(*tile_counts_)[row.previous_tile];
+      drained_tiles_ |= TileMask{row.previous_tile != tile ? 1U : 0U} << row.previous_tile;
     }
     if (tile_counts_ != nullptr && tile != no_tile) {
       ++(*tile_counts_)[tile];
@@ -229,6 +244,7 @@ void ViewedCell::write_changes(const RowChanges& row_changes) {
     remove_departed_rows(changes);
   }
   change_count_ = 0;
+  is_write_queued_ = false;
 }
 
 std::size_t ViewedCell::prefetch_insertions(std::span<const EditedRow> edited_rows) const {

@@ -33,8 +33,15 @@ std::size_t compute_toggle_count_max(CellKey key, std::size_t entity_count) {
 
 }  // namespace
 
-bool CellIndex::may_have_entities(CellKey key) const {
-  return cells_.find(key) != nullptr || std::ranges::count(changes_, key, &Change::key) > 0;
+std::size_t CellIndex::count_entities(CellKey key) const {
+  const CellRecord* cell = cells_.find(key);
+  std::size_t count = cell != nullptr ? cell->entity_count : 0;
+  for (const Change& change : changes_) {
+    if (change.key == key) {
+      count += change.is_addition ? 1 : -1;
+    }
+  }
+  return count;
 }
 
 std::vector<EntityId> CellIndex::list_entity_ids(CellKey key) const {
@@ -47,6 +54,15 @@ std::vector<EntityId> CellIndex::list_entity_ids(CellKey key) const {
   }
   cancel_pairs(ids, cell != nullptr ? cell->sorted_count : 0);
   return ids;
+}
+
+void CellIndex::visit_distant_cells(const Grid& grid, WorldPosition center, std::uint64_t distance_max,
+                                    std::vector<CellKey> added_keys, OccupancyTree::CellVisitor visit) const {
+  std::ranges::transform(changes_, std::back_inserter(added_keys), &Change::key);
+  std::erase_if(added_keys, [this](CellKey key) { return occupancy_.has_cell(key); });
+  std::ranges::sort(added_keys);
+  added_keys.erase(std::unique(added_keys.begin(), added_keys.end()), added_keys.end());
+  occupancy_.visit_distant_cells(grid, center, distance_max, added_keys, visit);
 }
 
 void CellIndex::queue_change(const Change& change) {
@@ -62,9 +78,13 @@ void CellIndex::apply_changes() {
   for (const auto& [key, id, is_addition] : changes_) {
     CellRecord* existing_cell = cells_.find(key);
     CellRecord& cell = existing_cell != nullptr ? *existing_cell : cells_.insert({key});
+    if (existing_cell == nullptr) {
+      occupancy_.insert_cell(key);
+    }
     cell.entity_count += is_addition ? 1 : -1;
     if (cell.entity_count == 0) {
       cells_.erase(key);
+      occupancy_.erase_cell(key);
       continue;
     }
     cell.toggled_ids.push_back(id);

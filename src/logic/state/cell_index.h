@@ -1,7 +1,6 @@
 #pragma once
 
-#include "logic/state/id_table.h"
-#include "world/grid.h"
+#include "logic/state/occupancy_tree.h"
 
 namespace twinrender {
 
@@ -13,10 +12,12 @@ class CellIndex {
   void add_entity(CellKey key, EntityId id) { queue_change({key, id, true}); }
   /// id must be in the cell.
   void remove_entity(CellKey key, EntityId id) { queue_change({key, id, false}); }
-  /// Returns false only if the cell is empty.
-  [[nodiscard]] bool may_have_entities(CellKey key) const;
+  [[nodiscard]] std::size_t count_entities(CellKey key) const;
   /// Returns them in ascending order.
   [[nodiscard]] std::vector<EntityId> list_entity_ids(CellKey key) const;
+  /// See OccupancyTree. It visits every cell that is not empty or is among added_keys, and may visit empty ones.
+  void visit_distant_cells(const Grid& grid, WorldPosition center, std::uint64_t distance_max,
+                           std::vector<CellKey> added_keys, OccupancyTree::CellVisitor visit) const;
 
  private:
   struct Change {
@@ -38,6 +39,7 @@ class CellIndex {
 
   /// Only the cells that are not empty.
   IdTable<CellRecord> cells_;
+  OccupancyTree occupancy_;  ///< Of cells_.
   /// They wait for a full batch, whose cache misses overlap.
   std::vector<Change> changes_;
 };

@@ -89,7 +89,6 @@ class EntityStore {
   void prefetch_entities(const std::ranges::range auto& ids) const { entities_.prefetch_records(ids); }
   [[nodiscard]] const Grid& get_grid() const { return grid_; }
   [[nodiscard]] std::size_t get_entity_count() const { return entities_.get_records().size(); }
-  void visit_entities(const auto& visit) const { std::ranges::for_each(entities_.get_records(), visit); }
   /// Returns every id in ascending order.
   [[nodiscard]] std::vector<EntityId> list_entity_ids() const;
   /// Returns the hash of all entities and timers. It does not depend on the order of the changes that led to them.
@@ -98,8 +97,7 @@ class EntityStore {
   [[nodiscard]] std::vector<EntityId> list_cell_entity_ids(CellKey key) const {
     return cell_index_.list_entity_ids(key);
   }
-  /// Returns false only if the cell is empty.
-  [[nodiscard]] bool may_have_cell_entities(CellKey key) const { return cell_index_.may_have_entities(key); }
+  [[nodiscard]] const CellIndex& get_cell_index() const { return cell_index_; }
   /// Requires that the entity exists.
   [[nodiscard]] CellKey get_cell_key(EntityId id) const { return grid_.get_cell_key(find_entity(id)->position); }
   /// Returns the current tick's changes, with repeats.

@@ -1,8 +1,68 @@
 // How LogicState's sessions accept inputs. InputApplier then passes them to the rules.
 #include "logic/indexed_inputs.h"
+#include "logic/state/format_migration.h"
 #include "logic/state/logic_state.h"
 
 namespace twinrender {
+namespace {
+
+/// Returns the inputs that precede the entry's other commands and belong to an open session. The sessions accept all of
+/// them, unless the entry repeats some or they are closing.
+std::vector<SessionInput> list_leading_inputs(const TickEntry& entry, const SessionTable& sessions) {
+  const auto records = sessions.get_records();
+  std::vector<SessionInput> inputs;
+  IndexedInputCodec codec;
+  for (WireReader reader(entry.indexed_inputs); !reader.get_remainder().empty();) {
+    const IndexedInput& input = codec.read_input(reader);
+    if (!reader.is_valid() || input.session_index >= records.size()) {
+      return {};
+    }
+    inputs.push_back({input.session_index, input.payload});
+  }
+  // The cache misses overlap in a loop of their own.
+  for (SessionInput& input : inputs) {
+    input.session_id = records[input.session_id.get_value()].id;
+  }
+  for (ByteView commands = entry.commands; !commands.empty();) {
+    WireReader reader(commands);
+    Command command;
+    reader(command);
+    const auto* input = std::get_if<InputCommand>(&command);
+    if (!reader.is_valid() || input == nullptr) {
+      break;
+    }
+    const ByteView encoding = commands.first(commands.size() - reader.get_remainder().size());
+    if (sessions.find(input->session_id) != nullptr) {
+      inputs.push_back({input->session_id, encoding.last(input->payload.size())});
+    }
+    commands = reader.get_remainder();
+  }
+  return inputs;
+}
+
+}  // namespace
+
+void LogicState::prepare_entry(ByteView encoding) {
+  input_applier_.discard_speculation();
+  const GameLogic* logic = rules_.find_rules(rules_version_);
+  if (logic == nullptr || !input_applier_.can_speculate_early(*logic) ||
+      decode_message<FormatVersion>(encoding) > tick_entry_version) {
+    return;
+  }
+  // The log may drop an entry that has not committed.
+  Bytes storage(encoding.begin(), encoding.end());
+  Bytes migrated_commands;
+  std::optional<TickEntry> entry = decode_entry(storage, migrated_commands);
+  if (!entry || entry->rules_version != rules_version_ || entry->tick <= get_tick()) {
+    return;
+  }
+  if (!migrated_commands.empty()) {
+    entry->commands = {};
+  }
+  entities_.discard_moves(input_applier_.get_pool());
+  std::vector<SessionInput> inputs = list_leading_inputs(*entry, sessions_);
+  input_applier_.speculate_early(*logic, get_world(), entry->tick, std::move(inputs), std::move(storage));
+}
 
 bool LogicState::accept_indexed_inputs(ByteView records) {
   const auto sessions = sessions_.get_records();

@@ -121,6 +121,7 @@ bool LogicState::append_snapshot_part(Bytes& output, bool is_backup) {
 }
 
 void LogicState::restore_snapshot(ByteView snapshot) {
+  input_applier_.discard_speculation();
   partial_snapshot_.reset();
   restore_loader_.reset();
   loaded_snapshot_version_ = 0;

@@ -69,37 +69,30 @@ std::size_t NearestIndex::search_rings(const EntityStore& store, const NearestQu
                                        std::vector<NearbyEntity>& result) {
   NearestSelection selection(query);
   const Grid& grid = store.get_grid();
-  std::size_t cell_count = 0;
-  for (int radius = 0; square_length(grid.get_ring_gap_cm(query.center, radius)) <= selection.get_distance_max();
-       ++radius) {
-    // Beyond one cell per entity, reading every entity is cheaper.
-    if (radius > Grid::neighborhood_radius && cell_count > store.get_entity_count()) {
-      record_later_moves(store);
-      selection.clear_candidates();
-      store.visit_entities([&](const Entity& entity) {
-        if (!later_moved_ids_.contains(entity.id)) {
-          selection.offer_entity(describe_entity(entity));
-        }
-      });
-      for (const auto& [key, entities] : later_moved_entities_) {
-        std::ranges::for_each(entities, [&](const NearbyEntity& entity) { selection.offer_entity(entity); });
+  const auto offer_cell = [&](CellKey key, std::int64_t east_gap_cm, std::int64_t north_gap_cm) {
+    if (square_length(east_gap_cm) + square_length(north_gap_cm) <= selection.get_distance_max()) {
+      const std::span<const NearbyEntity> entities = load_cell(store, key);
+      const auto is_west = [&](const NearbyEntity& entity) { return entity.position.east_cm < query.center.east_cm; };
+      if (!entities.empty()) {
+        selection.offer_cell(entities, search_cell(grid, key, entities, query.center, is_west), north_gap_cm);
       }
-      break;
     }
-    grid.visit_ring(query.center, radius, [&](CellKey key, std::int64_t east_gap_cm, std::int64_t north_gap_cm) {
-      ++cell_count;
-      if (square_length(east_gap_cm) + square_length(north_gap_cm) <= selection.get_distance_max()) {
-        const std::span<const NearbyEntity> entities = load_cell(store, key);
-        const auto is_west = [&](const NearbyEntity& entity) { return entity.position.east_cm < query.center.east_cm; };
-        if (!entities.empty()) {
-          selection.offer_cell(entities, search_cell(grid, key, entities, query.center, is_west), north_gap_cm);
-        }
-      }
-    });
-    // A near ring costs less than a selection.
-    if (radius >= Grid::neighborhood_radius) {
-      selection.tighten_bound();
-    }
+  };
+  const auto is_ring_in_reach = [&](int radius) {
+    return square_length(grid.get_ring_gap_cm(query.center, radius)) <= selection.get_distance_max();
+  };
+  for (int radius = 0; radius <= Grid::neighborhood_radius && is_ring_in_reach(radius); ++radius) {
+    grid.visit_ring(query.center, radius, offer_cell);
+  }
+  selection.tighten_bound();
+  if (is_ring_in_reach(Grid::neighborhood_radius + 1)) {
+    record_later_moves(store);
+    store.get_cell_index().visit_distant_cells(grid, query.center, selection.get_distance_max(), later_emptied_keys_,
+                                               [&](CellKey key, std::int64_t east_gap_cm, std::int64_t north_gap_cm) {
+                                                 offer_cell(key, east_gap_cm, north_gap_cm);
+                                                 selection.tighten_bound();
+                                                 return selection.get_distance_max();
+                                               });
   }
   selection.write_result(result);
   return selection.get_offered_count();
@@ -111,7 +104,7 @@ std::span<const NearbyEntity> NearestIndex::load_cell(const EntityStore& store, 
   }
   record_later_moves(store);
   const auto moved = later_moved_entities_.find(key);
-  if (!store.may_have_cell_entities(key) && moved == later_moved_entities_.end()) {
+  if (store.get_cell_index().count_entities(key) == 0 && moved == later_moved_entities_.end()) {
     return {};
   }
   std::unique_lock lock(*loaded_cells_mutex_);
@@ -145,6 +138,12 @@ void NearestIndex::record_later_moves(const EntityStore& store) {
     if (later_moved_ids_.insert(move.has_next ? move.next.id : move.previous.id).second && move.has_previous) {
       later_moved_entities_[move.previous_key].push_back(move.previous);
     }
+    // The last departure from a cell that is empty is among the moves that no earlier call has seen, or the cell was
+    // empty then too.
+    if (move.has_previous && (!move.has_next || move.next_key != move.previous_key) &&
+        store.get_cell_index().count_entities(move.previous_key) == 0) {
+      later_emptied_keys_.push_back(move.previous_key);
+    }
   }
 }
 
@@ -164,6 +163,7 @@ void NearestIndex::apply_moves(const EntityStore& store, TaskPool* pool) {
   recorded_move_count_ = applied_move_count_ += moves.size();
   later_moved_ids_.clear();
   later_moved_entities_.clear();
+  later_emptied_keys_.clear();
   if (cells_.empty()) {
     return;
   }
@@ -188,8 +188,7 @@ void NearestIndex::apply_moves(const EntityStore& store, TaskPool* pool) {
       add_edit({move.next_key, nullptr, &move.next});
     }
   }
-  const auto run_shard = [&](std::size_t index) { apply_edits(grid, shards_[index]); };
-  shard_count > 1 ? pool->run_tasks(shard_count, shard_count, run_shard) : run_shard(0);
+  run_tasks(pool, shard_count, shard_count, [&](std::size_t index) { apply_edits(grid, shards_[index]); });
   for (Shard& shard : std::span(shards_).first(shard_count)) {
     std::ranges::for_each(shard.dropped_keys, [&](CellKey key) { cells_.erase(key); });
     shard.dropped_keys.clear();

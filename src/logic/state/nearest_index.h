@@ -98,6 +98,7 @@ class NearestIndex {
   std::size_t recorded_move_count_ = 0;
   absl::flat_hash_set<EntityId> later_moved_ids_;
   absl::flat_hash_map<CellKey, std::vector<NearbyEntity>> later_moved_entities_;
+  std::vector<CellKey> later_emptied_keys_;  ///< Includes the cells that those moves have left empty.
 };
 
 }  // namespace twinrender

@@ -50,9 +50,6 @@ class NearestSelection {
     }
   }
 
-  /// Keeps the bound of the distance.
-  void clear_candidates() { candidates_.clear(); }
-
   void write_result(std::vector<NearbyEntity>& result) {
     if (!is_sorted()) {
       std::ranges::sort(candidates_, is_nearer);
