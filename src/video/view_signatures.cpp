@@ -55,6 +55,7 @@ ByteView get_view_signature(const FrameViews& views, ByteView signatures, std::s
 
 std::vector<CosmeticMask> read_view_masks(const FrameViews& views, ByteView signatures) {
   std::vector<CosmeticMask> masks;
+  masks.reserve(views.count);
   for (std::size_t index = 0; index < views.count; ++index) {
     masks.push_back(read_mask(views.get_view_format(), get_view_signature(views, signatures, index)));
   }

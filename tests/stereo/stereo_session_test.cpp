@@ -89,7 +89,7 @@ TEST_P(HeadsetRate, hands_over_beside_mono_players_and_displays_every_tick_on_ti
   expect_order_and_inputs_intact(cluster.evaluate_run());
   for (std::size_t index = 0; index < scenario.players.size(); ++index) {
     SCOPED_TRACE(scenario.players[index].id);
-    const std::vector<HandoverRecord> attempts = cluster.get_attempts(scenario.players[index].id);
+    const std::vector<HandoverRecord>& attempts = cluster.get_attempts(scenario.players[index].id);
     ASSERT_EQ(attempts.size(), 1);
     EXPECT_EQ(attempts[0].outcome, AttemptOutcome::completed);
     EXPECT_GE(attempts[0].matched_frames, 6);

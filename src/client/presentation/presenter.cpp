@@ -312,6 +312,7 @@ std::optional<FrameTransition> Presenter::create_hard_cut(const DecodedFramePoin
   const FrameViews views = context_.settings.get_views();
   const ByteView source_pixels = (source_frame ? source_frame : displayed)->pixels;
   std::vector<Transition> transitions;
+  transitions.reserve(views.count);
   Bytes source_storage;
   Bytes twin_storage;
   for (std::size_t index = 0; index < views.count; ++index) {
