@@ -16,7 +16,13 @@ Prototypes played H.264 at 640x360 for 105 s at 30 ms round trip, about 6,290 re
 | ngtcp2, patched to a window of at least 128 KiB | 1% | 3 |
 | Delay and loss outside the tunnel | 1% | 4 |
 
-Set-up took two round trips with WebTransport and four with a data channel.
+| Echo of 1,100 bytes | WebTransport, ngtcp2 | Data channel, usrsctp |
+| --- | --- | --- |
+| Set-up at 50 ms round trip | 105 ms | 211 ms |
+| Round trip p99 on loopback, 1,000 per second | 0.84 ms | 0.99 ms |
+| Server's and browser's CPU at that rate | 4% and 29% | 6% and 37% |
+
+Neither Debian nor conda-forge had libdatachannel or msquic.
 
 ## A district's outage
 
@@ -59,6 +65,9 @@ would parse players' bytes beside the token keys.
 One negotiated channel without order and retransmissions needs little of SCTP: a handshake, DATA, SACK, FORWARD TSN and HEARTBEAT.
 `SctpAssociation` has that in 250 lines, with no queue and no window. It also opens the association itself, with a 50 ms timer in place
 of the browser's 1 s, and acknowledges lost messages, so that the browser's window stays open on the uplink. OpenSSL does DTLS.
+With it, eight players at 1% loss missed 17 of about 37,000 refreshes, as few as the earlier study's loss outside the tunnel.
+
+libFuzzer ran the targets `gateway` (49,715 inputs) and `sctp` (2.9 million) for 10 minutes each under ASan and UBSan, without a finding.
 
 ## In the edge, on its port
 
@@ -73,6 +82,21 @@ a forged address, since the edge would see no change of address to validate.
 Certificates of WebRTC have no limit on their lifetime, and the inner encryption does not depend on them. Deriving them from the token
 key makes a fingerprint valid exactly as long as the credentials that it comes with. OpenSSL 3.0 has no deterministic ECDSA, so an
 Ed25519 key signs the P-256 certificate.
+
+## The thread's capacity
+
+One thread relays every browser's datagrams, at about 60 µs per frame of `inter`, which is more than a worker takes to render it. Admission
+saw that time only in the process's total. The options were not built side by side:
+
+| Option | Verdict |
+| --- | --- |
+| One gateway per worker | A connection may change its address, so the kernel cannot steer it to one thread. |
+| The gateway refuses connections while it is busy | The browser would see a timeout in place of a refusal, and open channels could still start streams. |
+| **A resource of `CapacityEstimator`** | Refusals, headroom and shedding apply unchanged. A full gateway also refuses native clients. |
+
+`RelayTimeMeter` takes CPU time, since each send over loopback may preempt the thread. It excludes handshakes and datagrams that
+are not authentic, or else a flood would shed native sessions. With 1, 3, 8, 16 and 32 browsers on an overloaded machine, the estimate was 85,
+142, 148, 203 and 231 sessions, as wake-ups were shared. No run has saturated the thread.
 
 ## Set-up inside the client's timeouts
 
@@ -98,4 +122,4 @@ Firefox 153 completed two handovers with `inter` at 1% loss, in a network namesp
 H.264 decoder there. Playwright keeps every page visible, so the tests use Puppeteer, under which a tab can be hidden.
 
 At dc09db0, the test of 200 handovers had a 32-core machine to itself, with eight players and unrecorded stolen time. 200 of 202 completed, **138 froze, and the p99 was 200 ms.**
-Other load therefore does not explain the freezes. They are untraced.
+[The freezes](browser-freezes.md) have their own entry.

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { availableParallelism } from "node:os";
 import { test } from "node:test";
 
-import { findFreezes, getFreezeMs } from "./freezes.js";
+import { describeFreezes, getFreezeMs } from "./freezes.js";
 import { createStationaryRoute, Player, startFixture } from "./player.js";
 import { getPercentile, hasStrictLimits, waitUntil } from "./support.js";
 
@@ -55,30 +55,9 @@ test("hands_over_200_times_with_loss", async (context) => {
         return { outcome, freezeMs: getFreezeMs(record, startMs - 500, timeMs) };
       }),
   );
-  // Each is player@milliseconds since the start of the rides:cause:missed refreshes. A stalled host hits all players.
-  const freezes = records
-    .flatMap((record, playerIndex) =>
-      findFreezes(record, rideStartMs - record.timeOriginMs).map((freeze) => ({
-        ...freeze,
-        playerIndex,
-        startMs: Math.round(freeze.startMs + record.timeOriginMs - rideStartMs),
-      })),
-    )
-    .sort((first, second) => first.startMs - second.startMs);
-  context.diagnostic(
-    freezes
-      .map(
-        ({ playerIndex, startMs, cause, lengthMs }) =>
-          `${playerIndex}@${startMs}:${cause}:${Math.round(lengthMs * 0.06)}`,
-      )
-      .join(" "),
-  );
+  context.diagnostic(describeFreezes(records, rideStartMs));
   const poseAgesMs = records.flatMap(({ frames }) => frames.map((frame) => frame.callTimeMs - frame.poseTimeMs));
-  const countFreezes = (cause: string) =>
-    `${cause}_freeze_count=${freezes.filter((freeze) => freeze.cause === cause).length}`;
-  context.diagnostic(
-    `${["page", "arrival", "client"].map(countFreezes).join(" ")} pose_age_p99_ms=${getPercentile(poseAgesMs, 99).toFixed(0)}`,
-  );
+  context.diagnostic(`pose_age_p99_ms=${getPercentile(poseAgesMs, 99).toFixed(0)}`);
   const freezesMs = handovers.map(({ freezeMs }) => freezeMs);
   const completedCount = handovers.filter(({ outcome }) => outcome === "completed").length;
   const frozenCount = freezesMs.filter((freezeMs) => freezeMs > 0).length;
