@@ -130,6 +130,20 @@ TEST(Reservation, fills_each_worker_to_half_before_the_next_while_frames_are_che
   EXPECT_EQ(reserve_instances(300), (std::array<std::size_t, 3>{250, 250, 250}));
 }
 
+TEST(Reservation, packs_the_first_instances_although_their_frames_include_the_wake_ups) {
+  constexpr double frame_cost_s = 25e-6;
+  constexpr double wake_ups_per_tick_cost_s = 300e-6;
+  ReservationPool pool(4);
+  std::vector<Reservation> reservations;
+  while (reservations.size() < 150) {
+    EXPECT_EQ(reservations.emplace_back(pool.reserve_instance()).get_worker_index(), 0U);
+    const double measured_cost_s = frame_cost_s + wake_ups_per_tick_cost_s / static_cast<double>(reservations.size());
+    for (const std::size_t worker_index : {0, 1, 2, 3}) {
+      pool.set_worker_capacity(worker_index, 0.9 / (measured_cost_s * ticks_per_second));
+    }
+  }
+}
+
 TEST(AdmissionKnownIssue, overflow_joins_leave_room_for_a_recovery) {
   TestSite site(200);
   site.policy.claim_headroom(site.now, AttemptKind::join);
