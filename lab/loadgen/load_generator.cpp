@@ -26,10 +26,8 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-/// A thread is then about half busy. See journal/load-generator.md.
-constexpr std::size_t players_per_thread = 250;
-/// A small generator usually shares a small machine with edges, where it needs more room to catch up.
-constexpr std::size_t spare_player_count = 150;
+/// A thread is then about a third busy, and keeps up even while it shares its core. See journal/load-generator.md.
+constexpr std::size_t players_per_thread = 150;
 /// Covers the start of the threads.
 constexpr Duration start_delay = 200ms;
 constexpr Duration token_margin = 1h;
@@ -39,8 +37,7 @@ constexpr std::size_t heap_size_per_player = 128U << 10U;
 std::size_t choose_thread_count(std::size_t player_count) {
   cpu_set_t cores;
   check_invariant(sched_getaffinity(0, sizeof cores, &cores) == 0, "sched_getaffinity failed with errno={}", errno);
-  return std::clamp<std::size_t>((player_count + spare_player_count + players_per_thread - 1) / players_per_thread, 1,
-                                 CPU_COUNT(&cores));
+  return std::clamp<std::size_t>((player_count + players_per_thread - 1) / players_per_thread, 1, CPU_COUNT(&cores));
 }
 
 std::filesystem::path get_summary_path(const LoadGeneratorSettings& settings) {
