@@ -8,20 +8,29 @@
 #endif
 
 #include <array>
+#include <bit>
+#include <cstring>
 
 #include "imaging/tile_vectors-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace twinrender::HWY_NAMESPACE {
 
+HWY_INLINE std::uint64_t load_block_mask(const std::uint8_t* masks) {
+  std::uint64_t mask = 0;
+  std::memcpy(&mask, masks, sizeof mask);
+  return mask;
+}
+
+// pack_block() takes finished masks. Computing them in an earlier loop shortens its chain of dependent instructions.
+
 #if HWY_TARGET == HWY_AVX3_DL
 
 // Highway 1.0 has no Expand, and its Compress waits for the last use of the result's register on some processors.
 
-HWY_INLINE std::size_t pack_block(const std::uint8_t* values, std::uint8_t* masks, std::uint8_t* packed) {
+HWY_INLINE std::size_t pack_block(const std::uint8_t* values, const std::uint8_t* masks, std::uint8_t* packed) {
   const auto vector = hn::LoadU(bytes, values);
-  const auto is_nonzero = hn::Ne(vector, hn::Zero(bytes));
-  hn::StoreMaskBits(bytes, is_nonzero, masks);
+  const auto is_nonzero = hn::LoadMaskBits(bytes, masks);
   _mm512_storeu_si512(packed, _mm512_mask_compress_epi8(vector.raw, is_nonzero.raw, vector.raw));
   return hn::CountTrue(bytes, is_nonzero);
 }
@@ -58,17 +67,19 @@ inline constexpr GroupShuffles shuffles = [] {
   return result;
 }();
 
-HWY_INLINE std::size_t pack_block(const std::uint8_t* values, std::uint8_t* masks, std::uint8_t* packed) {
-  for (std::size_t index = 0; index < vector_size_max; index += hn::Lanes(bytes)) {
-    hn::StoreMaskBits(bytes, hn::Ne(hn::LoadU(bytes, values + index), hn::Zero(bytes)), masks + index / 8);
-  }
+HWY_INLINE std::size_t count_mask_bits(std::size_t mask) {
+  return HWY_TARGET <= HWY_AVX2 ? std::popcount(mask) : shuffles.counts[mask];
+}
+
+HWY_INLINE std::size_t pack_block(const std::uint8_t* values, const std::uint8_t* masks, std::uint8_t* packed) {
+  const std::uint64_t block_mask = load_block_mask(masks);
   std::size_t count = 0;
   HWY_UNROLL(8)
   for (std::size_t index = 0; index < vector_size_max / 8; ++index) {
-    const std::uint8_t mask = masks[index];
+    const std::size_t mask = block_mask >> (8 * index) & 0xFFU;
     hn::StoreU(hn::TableLookupBytes(hn::LoadU(group, values + 8 * index), hn::LoadU(group, shuffles.pack[mask].data())),
                group, packed + count);
-    count += shuffles.counts[mask];
+    count += count_mask_bits(mask);
   }
   return count;
 }

@@ -13,6 +13,9 @@ namespace twinrender::HWY_NAMESPACE {
 namespace {
 
 std::size_t pack_nonzero(ByteView values, std::uint8_t* masks, std::uint8_t* packed) {
+  for (std::size_t index = 0; index < values.size(); index += vector_size) {
+    hn::StoreMaskBits(bytes, hn::Ne(hn::LoadU(bytes, &values[index]), hn::Zero(bytes)), masks + index / 8);
+  }
   std::size_t count = 0;
   for (std::size_t index = 0; index < values.size(); index += vector_size_max) {
     count += pack_block(&values[index], masks + index / 8, packed + count);

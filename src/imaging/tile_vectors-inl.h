@@ -16,6 +16,7 @@ namespace twinrender::HWY_NAMESPACE {
 
 namespace hn = hwy::HWY_NAMESPACE;
 inline constexpr hn::CappedTag<std::uint8_t, vector_size_max> bytes;
+inline constexpr std::size_t vector_size = hn::MaxLanes(bytes);
 /// Horizontal prediction restarts in every tile, because byte shifts do not cross 128-bit blocks.
 inline constexpr hn::Full128<std::uint8_t> tile;
 

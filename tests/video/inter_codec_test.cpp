@@ -1,5 +1,9 @@
+#include <numeric>
+#include <random>
+
 #include "imaging/test_frames.h"
 #include "support/simd_targets.h"
+#include "video/inter/prediction.h"
 #include "video_clip.h"
 
 namespace twinrender {
@@ -53,6 +57,27 @@ TEST(InterCodec, round_trips_with_the_same_bytes_on_every_target) {
   for (const VideoClip& clip : clips) {
     const std::vector<Bytes> expected = transmit_clip(clip);
     run_on_each_simd_target([&] { EXPECT_TRUE(transmit_clip(clip) == expected) << clip.format.width; });
+  }
+}
+
+TEST(InterCodec, applies_tone_tables_of_any_density_on_every_target) {
+  std::array<std::uint8_t, tone_table_size> levels{};
+  std::iota(levels.begin(), levels.end(), 0);
+  std::array<std::uint8_t, tone_table_size> changed_levels = levels;
+  std::mt19937 random(1);
+  std::ranges::shuffle(changed_levels, random);
+  std::array<std::uint8_t, tone_table_size> table{};
+  std::array<std::uint8_t, tone_table_size> expected = levels;
+  for (const std::uint8_t level : changed_levels) {
+    // The high nibble has no meaning.
+    const auto nibble = static_cast<int>(1 + random() % 15);
+    table[level] = nibble + 16 * (random() % 16);
+    expected[level] += nibble < 8 ? nibble : nibble - 16;
+    run_on_each_simd_target([&] {
+      std::array<std::uint8_t, tone_table_size> prediction{};
+      apply_tone_table(table.data(), levels, prediction.data());
+      ASSERT_EQ(prediction, expected);
+    });
   }
 }
 

@@ -38,27 +38,35 @@ PictureCoder::Shifts PictureCoder::find_shifts(ByteView frame, const ViewPose& p
                            luma.down / 2.0F)};
 }
 
-void PictureCoder::shift_reference(const Plane& plane, const std::uint8_t* reference, const Shifts& shifts) {
+const std::uint8_t* PictureCoder::shift_reference(const Plane& plane, const std::uint8_t* reference,
+                                                  const Shifts& shifts) {
+  const Shift shift = plane.is_chroma ? shifts.chroma : shifts.luma;
+  if (shift.right == 0 && shift.down == 0) {
+    return reference + plane.frame_offset;
+  }
   const int part_count = plane.is_chroma ? 2 : 1;
   const PlaneSize part{plane.size.width, plane.size.height / part_count};
   for (int index = 0; index < part_count; ++index) {
     const std::size_t offset = index * part.get_sample_count();
-    shift_plane(part, reference + plane.frame_offset + offset, plane.is_chroma ? shifts.chroma : shifts.luma,
-                &prediction_[offset]);
+    shift_plane(part, reference + plane.frame_offset + offset, shift, &prediction_[offset]);
   }
+  return prediction_.data();
 }
 
-void PictureCoder::map_tones() {
+const std::uint8_t* PictureCoder::map_tones(const std::uint8_t* shifted_luma) {
   static constexpr std::array<std::uint8_t, tone_table_size> identity{};
-  if (std::memcmp(get_tone_table(), identity.data(), identity.size()) != 0) {
-    apply_tone_table(get_tone_table(), {prediction_.data(), planes_.front().size.get_sample_count()});
+  if (std::memcmp(get_tone_table(), identity.data(), identity.size()) == 0) {
+    return shifted_luma;
   }
+  apply_tone_table(get_tone_table(), {shifted_luma, planes_.front().size.get_sample_count()}, prediction_.data());
+  return prediction_.data();
 }
 
-PlaneBuffers PictureCoder::get_buffers(const Plane& plane, const std::uint8_t* reference, std::size_t value_count) {
+PlaneBuffers PictureCoder::get_buffers(const Plane& plane, const std::uint8_t* reference,
+                                       const std::uint8_t* prediction, std::size_t value_count) {
   return {plane.size,
           reference + plane.frame_offset,
-          prediction_.data(),
+          prediction,
           residual_coder_.get_masks() + plane.residual_offset / 8,
           residual_coder_.get_values() + value_count,
           get_tone_table() + tone_table_size + plane.residual_offset / vector_size_max};
@@ -80,15 +88,15 @@ std::size_t PictureCoder::encode(ByteView frame, const ViewPose& pose, const std
   std::memcpy(residual_coder_.get_side_information(), &shifts, sizeof shifts);
   for (const Plane& plane : planes_) {
     prefetch_front(prefetched_);
-    shift_reference(plane, reference, shifts);
+    const std::uint8_t* prediction = shift_reference(plane, reference, shifts);
     if (plane.frame_offset == 0) {
       prefetch_front(prefetched_);
-      estimate_tone_table(frame.first(plane.size.get_sample_count()), prediction_.data(), get_tone_table());
+      estimate_tone_table(frame.first(plane.size.get_sample_count()), prediction, get_tone_table());
       prefetch_front(prefetched_);
-      map_tones();
+      prediction = map_tones(prediction);
     }
-    value_count +=
-        compute_inter_residuals(get_buffers(plane, reference, value_count), &frame[plane.frame_offset], prefetched_);
+    value_count += compute_inter_residuals(get_buffers(plane, reference, prediction, value_count),
+                                           &frame[plane.frame_offset], prefetched_);
   }
   std::memcpy(retained + vector_size_max, frame.data(), get_frame_size());
   prefetch_front(prefetched_);
@@ -110,11 +118,12 @@ bool PictureCoder::decode(ByteView encoded, const std::uint8_t* reference, std::
   std::array<std::uint8_t, sizeof(Shifts)> shift_bytes{};
   std::copy_n(residual_coder_.get_side_information(), shift_bytes.size(), shift_bytes.begin());
   for (const Plane& plane : planes_) {
-    shift_reference(plane, reference, std::bit_cast<Shifts>(shift_bytes));
+    const std::uint8_t* prediction = shift_reference(plane, reference, std::bit_cast<Shifts>(shift_bytes));
     if (plane.frame_offset == 0) {
-      map_tones();
+      prediction = map_tones(prediction);
     }
-    value_count += restore_inter_samples(get_buffers(plane, reference, value_count), &frame[plane.frame_offset]);
+    value_count +=
+        restore_inter_samples(get_buffers(plane, reference, prediction, value_count), &frame[plane.frame_offset]);
   }
   std::memcpy(retained + vector_size_max, frame.data(), get_frame_size());
   return true;

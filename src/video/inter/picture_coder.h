@@ -38,9 +38,12 @@ class PictureCoder {
 
   [[nodiscard]] Shifts find_shifts(ByteView frame, const ViewPose& pose, const std::uint8_t* reference,
                                    const ViewPose& reference_pose) const;
-  void shift_reference(const Plane& plane, const std::uint8_t* reference, const Shifts& shifts);
-  void map_tones();
-  [[nodiscard]] PlaneBuffers get_buffers(const Plane& plane, const std::uint8_t* reference, std::size_t value_count);
+  /// These two return their input if they would not change it, and otherwise prediction_.
+  [[nodiscard]] const std::uint8_t* shift_reference(const Plane& plane, const std::uint8_t* reference,
+                                                    const Shifts& shifts);
+  [[nodiscard]] const std::uint8_t* map_tones(const std::uint8_t* shifted_luma);
+  [[nodiscard]] PlaneBuffers get_buffers(const Plane& plane, const std::uint8_t* reference,
+                                         const std::uint8_t* prediction, std::size_t value_count);
   [[nodiscard]] std::size_t get_frame_size() const { return prediction_.size() - vector_size_max; }
   [[nodiscard]] std::uint8_t* get_tone_table() { return residual_coder_.get_side_information() + sizeof(Shifts); }
 

@@ -31,6 +31,7 @@ constexpr std::size_t votes_per_probe = 12;
 constexpr std::uint8_t change_bias = 8;
 /// Passes over this many samples find them in the first-level cache.
 constexpr std::size_t chunk_size = 12288;
+constexpr std::size_t units_per_span = 64;
 
 /// Returns the distance between probes. It is an odd number of vectors, so that probes fall into different columns.
 std::size_t get_probe_stride(std::size_t sample_count, std::size_t probe_count) {
@@ -150,60 +151,82 @@ void estimate_tone_table(ByteView samples, const std::uint8_t* prediction, std::
   }
 }
 
-HWY_INLINE auto add_change_bias(hn::Vec<decltype(bytes)> changes) {
-  return hn::And(hn::Add(changes, hn::Set(bytes, change_bias)), hn::Set(bytes, 15));
+/// Extends the sign of each low nibble. The high nibbles must be 0.
+HWY_INLINE auto extend_changes(hn::Vec<decltype(bytes)> nibbles) {
+  alignas(16) static constexpr std::array<std::uint8_t, 16> changes{0,   1,   2,   3,   4,   5,   6,   7,
+                                                                    248, 249, 250, 251, 252, 253, 254, 255};
+  return hn::TableLookupBytes(hn::LoadDup128(bytes, changes.data()), nibbles);
 }
 
 #if HWY_TARGET == HWY_AVX3_DL
 /// With VBMI, a lookup in 256 bytes is two permutes. Highway 1.0 does not expose them.
-void apply_tone_table(const std::uint8_t* tone_table, MutableByteView prediction) {
+void apply_tone_table(const std::uint8_t* tone_table, ByteView source, std::uint8_t* prediction) {
   std::array<hn::Vec<decltype(bytes)>, 4> quarters;
   for (std::size_t index = 0; index < quarters.size(); ++index) {
-    quarters[index] = hn::Sub(add_change_bias(hn::LoadU(bytes, tone_table + 64 * index)), hn::Set(bytes, change_bias));
+    quarters[index] = extend_changes(hn::And(hn::LoadU(bytes, tone_table + 64 * index), hn::Set(bytes, 15)));
   }
-  for (std::size_t index = 0; index < prediction.size(); index += hn::Lanes(bytes)) {
-    const auto levels = hn::LoadU(bytes, &prediction[index]);
+  for (std::size_t index = 0; index < source.size(); index += hn::Lanes(bytes)) {
+    const auto levels = hn::LoadU(bytes, &source[index]);
     const hn::Vec512<std::uint8_t> changes{_mm512_mask_blend_epi8(
         _mm512_movepi8_mask(levels.raw), _mm512_permutex2var_epi8(quarters[0].raw, levels.raw, quarters[1].raw),
         _mm512_permutex2var_epi8(quarters[2].raw, levels.raw, quarters[3].raw))};
-    hn::StoreU(hn::Add(levels, changes), bytes, &prediction[index]);
+    hn::StoreU(hn::Add(levels, changes), bytes, prediction + index);
   }
 }
 #else
-/// Keeps the sign and the low 4 bits. An x86 shuffle ignores the others.
-HWY_INLINE auto to_shuffle(hn::Vec<decltype(bytes)> offsets) {
-#if HWY_ARCH_X86 && HWY_TARGET <= HWY_SSSE3
-  return offsets;
-#else
-  return hn::And(offsets, hn::Set(bytes, 0x8F));
-#endif
+/// The levels that change, which are few, as a hash table. A level's low nibble selects the column, and its entry in
+/// one of the rows holds its high nibble and its change. An unused entry is 0.
+struct ToneRows {
+  alignas(16) std::array<std::array<std::uint8_t, 16>, 16> rows{};
+  std::size_t row_count = 0;
+};
+
+ToneRows collect_tone_rows(const std::uint8_t* tone_table) {
+  ToneRows result;
+  std::array<std::uint8_t, 16> row_counts{};
+  for (std::size_t start = 0; start < tone_table_size; start += vector_size_max) {
+    std::array<std::uint8_t, vector_size_max / 8> masks;
+    for (std::size_t lane = 0; lane < vector_size_max; lane += hn::Lanes(bytes)) {
+      const auto changes = hn::And(hn::LoadU(bytes, tone_table + start + lane), hn::Set(bytes, 15));
+      hn::StoreMaskBits(bytes, hn::Ne(changes, hn::Zero(bytes)), &masks[lane / 8]);
+    }
+    for (auto levels = std::bit_cast<std::uint64_t>(masks); levels != 0; levels &= levels - 1) {
+      const std::size_t level = start + std::countr_zero(levels);
+      result.rows[row_counts[level % 16]++][level % 16] = (level & 0xF0U) | (tone_table[level] & 15U);
+    }
+  }
+  result.row_count = std::ranges::max(row_counts);
+  return result;
 }
 
-/// A byte of a 16-entry table holds the changes of two levels that are 128 apart. A level selects from its own table
-/// and from all earlier ones, so each table is stored as its XOR with the previous one.
-void apply_tone_table(const std::uint8_t* tone_table, MutableByteView prediction) {
+template <std::size_t RowCount>
+void apply_tone_rows(const ToneRows& table, ByteView source, std::uint8_t* prediction) {
   // The constructor of std::array lacks the target attribute that a NEON vector requires.
-  hn::Vec<decltype(bytes)> tables[8];
-  auto previous_pairs = hn::Zero(bytes);
-  for (std::size_t index = 0; index < std::size(tables); ++index) {
-    const auto low = add_change_bias(hn::LoadDup128(bytes, tone_table + 16 * index));
-    const auto high = add_change_bias(hn::LoadDup128(bytes, tone_table + 128 + 16 * index));
-    tables[index] = hn::Xor(hn::Or(low, hn::ShiftLeft<4>(high)), previous_pairs);
-    previous_pairs = hn::Xor(previous_pairs, tables[index]);
+  hn::Vec<decltype(bytes)> rows[RowCount];
+  for (std::size_t index = 0; index < RowCount; ++index) {
+    rows[index] = hn::LoadDup128(bytes, table.rows[index].data());
   }
-  for (std::size_t index = 0; index < prediction.size(); index += hn::Lanes(bytes)) {
-    const auto levels = hn::LoadU(bytes, &prediction[index]);
-    auto offsets = hn::And(levels, hn::Set(bytes, 127));
-    const auto is_low = hn::Eq(offsets, levels);
-    auto pairs = hn::Zero(bytes);
-    HWY_UNROLL(8)
-    for (const auto table : tables) {
-      pairs = hn::Xor(pairs, hn::TableLookupBytesOr0(table, to_shuffle(offsets)));
-      offsets = hn::Sub(offsets, hn::Set(bytes, 16));
+  for (std::size_t index = 0; index < source.size(); index += hn::Lanes(bytes)) {
+    const auto levels = hn::LoadU(bytes, &source[index]);
+    const auto columns = hn::And(levels, hn::Set(bytes, 15));
+    // The XOR with key leaves 0xF0 plus the change for the level's own entry, and no more than 0xF0 for any other.
+    const auto key = hn::AndNot(levels, hn::Set(bytes, 0xF0));
+    auto match = hn::Xor(hn::TableLookupBytes(rows[0], columns), key);
+    HWY_UNROLL(16)
+    for (std::size_t row = 1; row < RowCount; ++row) {
+      match = hn::Max(match, hn::Xor(hn::TableLookupBytes(rows[row], columns), key));
     }
-    const auto changes = hn::IfThenElse(is_low, hn::And(pairs, hn::Set(bytes, 15)), hn::ShiftRight<4>(pairs));
-    hn::StoreU(hn::Add(hn::Sub(levels, hn::Set(bytes, change_bias)), changes), bytes, &prediction[index]);
+    hn::StoreU(hn::Add(levels, extend_changes(hn::SaturatedSub(match, hn::Set(bytes, 0xF0)))), bytes,
+               prediction + index);
   }
+}
+
+void apply_tone_table(const std::uint8_t* tone_table, ByteView source, std::uint8_t* prediction) {
+  static constexpr std::array row_counts{1U, 2U, 3U, 4U, 6U, 10U, 16U};
+  static constexpr std::array functions{apply_tone_rows<1>, apply_tone_rows<2>,  apply_tone_rows<3>, apply_tone_rows<4>,
+                                        apply_tone_rows<6>, apply_tone_rows<10>, apply_tone_rows<16>};
+  const ToneRows table = collect_tone_rows(tone_table);
+  functions[std::ranges::lower_bound(row_counts, table.row_count) - row_counts.begin()](table, source, prediction);
 }
 #endif
 
@@ -215,70 +238,75 @@ enum class Mode : std::uint8_t {
   vertical,   ///< The prediction, plus its error in the sample above.
 };
 
-/// Returns, in both 64-bit lanes of each tile, four times the bytes that its residuals and mode take, plus the mode.
+/// Returns how many residuals of each group of 8 are not 0, in the group's 16-bit lane of index TileMode.
 template <Mode TileMode, typename Tag>
-HWY_INLINE auto estimate_costs(Tag tag, hn::Vec<Tag> residuals) {
+HWY_INLINE hn::Vec<Tag> count_residuals(Tag tag, hn::Vec<Tag> residuals) {
+  const auto counts = hn::SumsOf8(hn::Min(residuals, hn::Set(tag, 1)));
+  return hn::BitCast(tag, hn::ShiftLeft<16 * static_cast<int>(TileMode)>(counts));
+}
+
+/// Takes the counts of all modes. Returns, in every byte of each tile, the least of four times the bytes that a mode
+/// and its residuals take, plus the mode.
+template <typename Tag>
+HWY_INLINE hn::Vec<Tag> find_least_costs(Tag tag, hn::Vec<Tag> counts) {
   const hn::Repartition<std::uint64_t, Tag> group_tag;
-  const auto counts = hn::BitCast(tag, hn::SumsOf8(hn::Min(residuals, hn::Set(tag, 1))));
   const auto group_costs = hn::BitCast(group_tag, hn::Add(counts, hn::Min(counts, hn::Set(tag, 1))));
-  const auto costs = hn::ShiftLeft<2>(hn::Add(group_costs, hn::Shuffle01(group_costs)));
-  return TileMode == Mode::shifted ? costs : hn::Add(costs, hn::Set(group_tag, 4 + static_cast<int>(TileMode)));
+  const auto costs = hn::Add(hn::ShiftLeft<2>(hn::Add(group_costs, hn::Shuffle01(group_costs))),
+                             hn::Set(group_tag, 0x0007'0006'0005'0000));
+  const auto pairs = hn::Min(hn::BitCast(tag, costs), hn::BitCast(tag, hn::ShiftRight<32>(costs)));
+  return hn::Min(hn::TableLookupBytes(pairs, hn::Zero(tag)), hn::TableLookupBytes(pairs, hn::Set(tag, 2)));
 }
 
-template <Mode TileMode, typename Tag, typename Costs>
-HWY_INLINE void try_mode(Tag tag, hn::Vec<Tag> residuals, hn::Vec<Tag>& best_residuals, Costs& best_costs) {
-  const hn::Repartition<std::uint64_t, Tag> group_tag;
-  const hn::RebindToSigned<decltype(group_tag)> signed_tag;
-  const auto costs = estimate_costs<TileMode>(tag, residuals);
-  const auto is_better = hn::Lt(hn::BitCast(signed_tag, costs), hn::BitCast(signed_tag, best_costs));
-  best_residuals = hn::BitCast(
-      tag, hn::IfThenElse(is_better, hn::BitCast(signed_tag, residuals), hn::BitCast(signed_tag, best_residuals)));
-  best_costs = hn::BitCast(group_tag, hn::Min(hn::BitCast(tag, costs), hn::BitCast(tag, best_costs)));
-}
-
-/// Returns the low two bits of every other one of 8 costs.
-HWY_INLINE std::uint8_t pack_modes(std::uint64_t costs) {
-  return (costs & 0x0003'0003'0003'0003) * 0x0001'0004'0010'0040 >> 48U;
-}
-
-/// Writes the cheapest residuals of the vector at index, and their costs.
+/// Writes the cheapest residuals of the vector at index, and the result of find_least_costs().
 template <typename Tag>
 HWY_INLINE void select_modes(Tag tag, const PlaneBuffers& buffers, const VerticalPrediction& above,
                              const std::uint8_t* samples, std::size_t index, std::uint8_t* best_residuals,
-                             std::uint8_t* group_costs) {
-  const hn::Rebind<std::uint8_t, hn::Repartition<std::uint64_t, Tag>> cost_tag;
+                             std::uint8_t* least_costs) {
   const auto current = hn::LoadU(tag, samples + index);
+  const auto difference = hn::Sub(current, above.load(tag, samples, index));
   const auto predicted = hn::LoadU(tag, buffers.prediction + index);
-  const auto vertical = hn::Sub(current, above.load(tag, samples, index));
-  auto residuals = hn::Sub(current, predicted);
-  auto costs = estimate_costs<Mode::shifted>(tag, residuals);
-  try_mode<Mode::spatial>(tag, subtract_left_neighbors(tag, vertical), residuals, costs);
-  try_mode<Mode::unshifted>(tag, hn::Sub(current, hn::LoadU(tag, buffers.reference + index)), residuals, costs);
-  try_mode<Mode::vertical>(tag, hn::Sub(vertical, hn::Sub(predicted, above.load(tag, buffers.prediction, index))),
-                           residuals, costs);
-  hn::StoreU(residuals, tag, best_residuals);
-  hn::StoreU(hn::TruncateTo(cost_tag, costs), cost_tag, group_costs);
+  const auto shifted = hn::Sub(current, predicted);
+  const auto spatial = subtract_left_neighbors(tag, difference);
+  const auto unshifted = hn::Sub(current, hn::LoadU(tag, buffers.reference + index));
+  const auto vertical = hn::Sub(difference, hn::Sub(predicted, above.load(tag, buffers.prediction, index)));
+  const auto costs = find_least_costs(
+      tag,
+      hn::Or(hn::Or(count_residuals<Mode::shifted>(tag, shifted), count_residuals<Mode::spatial>(tag, spatial)),
+             hn::Or(count_residuals<Mode::unshifted>(tag, unshifted), count_residuals<Mode::vertical>(tag, vertical))));
+  const auto is_odd = hn::TestBit(costs, hn::Set(tag, 1));
+  hn::StoreU(hn::IfThenElse(hn::TestBit(costs, hn::Set(tag, 2)), hn::IfThenElse(is_odd, vertical, unshifted),
+                            hn::IfThenElse(is_odd, spatial, shifted)),
+             tag, best_residuals);
+  hn::StoreU(costs, tag, least_costs);
 }
 
-/// Calls code_block(index, size) in order for the blocks for which is_inexact(index), and for a partial last block.
-/// Most blocks are predicted exactly. Listing the others first avoids a branch that would be mispredicted.
-template <typename Test, typename Code>
-HWY_INLINE void visit_inexact_blocks(std::size_t sample_count, const Test& is_inexact, const Code& code_block) {
-  const std::size_t whole_count = sample_count / vector_size_max * vector_size_max;
-  for (std::size_t start = 0; start < whole_count; start += chunk_size) {
-    std::array<std::uint32_t, chunk_size / vector_size_max> indexes;
-    std::size_t index_count = 0;
-    for (std::size_t index = start; index < std::min(start + chunk_size, whole_count); index += vector_size_max) {
-      indexes[index_count] = index;
-      index_count += is_inexact(index) ? 1 : 0;
+/// Calls code_unit(index, size) in order for the units of UnitSize samples for which is_inexact(index), and for a
+/// partial last unit. It calls finish_span() after at most units_per_span of them. Most units are predicted exactly.
+/// Marking the others in a word avoids a branch that would be mispredicted.
+template <std::size_t UnitSize, typename Test, typename Code, typename Finish>
+HWY_INLINE void visit_inexact_units(std::size_t sample_count, const Test& is_inexact, const Code& code_unit,
+                                    const Finish& finish_span) {
+  const std::size_t whole_count = sample_count / UnitSize * UnitSize;
+  for (std::size_t start = 0; start < whole_count; start += units_per_span * UnitSize) {
+    std::uint64_t marks = 0;
+#pragma GCC unroll 8
+    for (std::size_t end = std::min(start + units_per_span * UnitSize, whole_count); end != start; end -= UnitSize) {
+      marks = 2 * marks + (is_inexact(end - UnitSize) ? 1 : 0);
     }
-    for (const std::size_t index : std::span(indexes).first(index_count)) {
-      code_block(index, std::integral_constant<std::size_t, vector_size_max>());
+    for (; marks != 0; marks &= marks - 1) {
+      code_unit(start + std::countr_zero(marks) * UnitSize, std::integral_constant<std::size_t, UnitSize>());
     }
+    finish_span();
   }
   if (whole_count < sample_count) {
-    code_block(whole_count, sample_count - whole_count);
+    code_unit(whole_count, sample_count - whole_count);
+    finish_span();
   }
+}
+
+/// Returns the position of the mode of the tile at index within its byte.
+constexpr unsigned get_mode_shift(std::size_t index) {
+  return index % vector_size_max / 16 * 2;
 }
 
 std::size_t compute_inter_residuals(const PlaneBuffers& plane, const std::uint8_t* samples, ByteView& prefetched) {
@@ -288,22 +316,38 @@ std::size_t compute_inter_residuals(const PlaneBuffers& plane, const std::uint8_
   const VerticalPrediction above(buffers.size.width);
   std::size_t value_count = 0;
   const auto is_inexact = [&](std::size_t index) HWY_ATTR {
-    auto differences = hn::Zero(bytes);
-    for (std::size_t lane = 0; lane < vector_size_max; lane += hn::Lanes(bytes)) {
-      differences = hn::Or(differences, hn::Xor(hn::LoadU(bytes, samples + index + lane),
-                                                hn::LoadU(bytes, buffers.prediction + index + lane)));
-    }
-    return !hn::AllFalse(bytes, hn::Ne(differences, hn::Zero(bytes)));
+    return !hn::AllTrue(bytes, hn::Eq(hn::LoadU(bytes, samples + index), hn::LoadU(bytes, buffers.prediction + index)));
   };
-  visit_inexact_blocks(buffers.size.get_sample_count(), is_inexact, [&](std::size_t index, auto size) HWY_ATTR {
+  // The residuals of a span's inexact vectors, and their masks.
+  alignas(vector_size_max) std::array<std::uint8_t, units_per_span * vector_size + vector_size_max> residuals;
+  std::array<std::uint8_t, residuals.size() / 8> masks;
+  std::size_t residual_count = 0;
+  const auto code_vector = [&](std::size_t index, auto size) HWY_ATTR {
     prefetch_front<1>(remaining);
-    alignas(vector_size_max) std::array<std::uint8_t, vector_size_max> residuals{};
-    std::array<std::uint8_t, vector_size_max / 8> costs{};
+    std::uint8_t* const vector_residuals = &residuals[residual_count];
+    alignas(vector_size) std::array<std::uint8_t, vector_size> costs{};
+    if (size < vector_size) {
+      hn::Store(hn::Zero(bytes), bytes, vector_residuals);
+    }
     visit_vectors(size, [&](auto tag, std::size_t lane) HWY_ATTR {
-      select_modes(tag, buffers, above, samples, index + lane, &residuals[lane], &costs[lane / 8]);
+      select_modes(tag, buffers, above, samples, index + lane, vector_residuals + lane, &costs[lane]);
     });
-    value_count += pack_block(residuals.data(), buffers.masks + index / 8, buffers.values + value_count);
-    buffers.modes[index / vector_size_max] = pack_modes(std::bit_cast<std::uint64_t>(costs));
+    const auto is_nonzero = hn::Ne(hn::Load(bytes, vector_residuals), hn::Zero(bytes));
+    hn::StoreMaskBits(bytes, is_nonzero, buffers.masks + index / 8);
+    hn::StoreMaskBits(bytes, is_nonzero, &masks[residual_count / 8]);
+    residual_count += vector_size;
+    unsigned modes = 0;
+    for (std::size_t lane = 0; lane < vector_size; lane += 16) {
+      modes |= (costs[lane] & 3U) << get_mode_shift(lane);
+    }
+    buffers.modes[index / vector_size_max] |= modes << get_mode_shift(index);
+  };
+  visit_inexact_units<vector_size>(buffers.size.get_sample_count(), is_inexact, code_vector, [&]() HWY_ATTR {
+    std::fill_n(&masks[residual_count / 8], vector_size_max / 8, 0);
+    for (std::size_t index = 0; index < residual_count; index += vector_size_max) {
+      value_count += pack_block(&residuals[index], &masks[index / 8], buffers.values + value_count);
+    }
+    residual_count = 0;
   });
   prefetched = remaining;
   return value_count;
@@ -313,7 +357,7 @@ std::size_t compute_inter_residuals(const PlaneBuffers& plane, const std::uint8_
 constexpr auto low_mode_bits = [] {
   std::array<std::uint8_t, vector_size_max> bits{};
   for (std::size_t index = 0; index < bits.size(); ++index) {
-    bits[index] = 1U << (index / 16 * 2);
+    bits[index] = 1U << get_mode_shift(index);
   }
   return bits;
 }();
@@ -341,17 +385,16 @@ std::size_t restore_inter_samples(const PlaneBuffers& plane, std::uint8_t* sampl
   std::size_t value_count = 0;
   std::memcpy(samples, buffers.prediction, buffers.size.get_sample_count());
   const auto is_inexact = [&](std::size_t index) {
-    std::uint64_t masks = 0;
-    std::memcpy(&masks, buffers.masks + index / 8, sizeof masks);
-    return (masks | buffers.modes[index / vector_size_max]) != 0;
+    return (load_block_mask(buffers.masks + index / 8) | buffers.modes[index / vector_size_max]) != 0;
   };
-  visit_inexact_blocks(buffers.size.get_sample_count(), is_inexact, [&](std::size_t index, auto size) HWY_ATTR {
+  const auto restore_block = [&](std::size_t index, auto size) HWY_ATTR {
     alignas(vector_size_max) std::array<std::uint8_t, vector_size_max> residuals;
     value_count += unpack_block(buffers.masks + index / 8, buffers.values + value_count, residuals.data());
     visit_vectors(size, [&](auto tag, std::size_t lane) HWY_ATTR {
       restore_vector(tag, buffers, above, hn::Load(tag, &residuals[lane]), index + lane, samples);
     });
-  });
+  };
+  visit_inexact_units<vector_size_max>(buffers.size.get_sample_count(), is_inexact, restore_block, [] {});
   return value_count;
 }
 
@@ -381,8 +424,8 @@ void estimate_tone_table(ByteView samples, const std::uint8_t* prediction, std::
   HWY_DYNAMIC_DISPATCH(estimate_tone_table)(samples, prediction, tone_table);
 }
 
-void apply_tone_table(const std::uint8_t* tone_table, MutableByteView prediction) {
-  HWY_DYNAMIC_DISPATCH(apply_tone_table)(tone_table, prediction);
+void apply_tone_table(const std::uint8_t* tone_table, ByteView source, std::uint8_t* prediction) {
+  HWY_DYNAMIC_DISPATCH(apply_tone_table)(tone_table, source, prediction);
 }
 
 std::size_t compute_inter_residuals(const PlaneBuffers& buffers, const std::uint8_t* samples, ByteView& prefetched) {

@@ -29,7 +29,8 @@ void shift_plane(PlaneSize size, const std::uint8_t* reference, Shift shift, std
 
 /// Sets each level of tone_table to a typical change from prediction to samples in flat areas of that level.
 void estimate_tone_table(ByteView samples, const std::uint8_t* prediction, std::uint8_t* tone_table);
-void apply_tone_table(const std::uint8_t* tone_table, MutableByteView prediction);
+/// prediction may equal source. Accesses up to vector_size_max bytes past the end of both.
+void apply_tone_table(const std::uint8_t* tone_table, ByteView source, std::uint8_t* prediction);
 
 /// The buffers of consecutive planes of one width.
 struct PlaneBuffers {
