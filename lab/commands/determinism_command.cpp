@@ -20,6 +20,7 @@ struct DeterminismArguments {
   std::filesystem::path picture_path;
   std::optional<std::string> codec_name;
   bool is_forced = false;
+  bool is_stereo = false;
 };
 
 bool has_checksums(const std::filesystem::path& path, const ChecksumList& checksums) {
@@ -73,9 +74,10 @@ int run_determinism_check(const Game& game, const DeterminismArguments& argument
   if (!arguments.is_forced && exists(arguments.picture_path)) {
     throw InputError(fmt::format("{}: the file exists; replace it with --force", arguments.picture_path.string()));
   }
-  const Scenario scenario = arguments.scenario_path.empty()
-                                ? create_plaza_scenario(arguments.seed, arguments.player_count, arguments.duration_s)
-                                : load_scenario(arguments.scenario_path);
+  Scenario scenario = arguments.scenario_path.empty()
+                          ? create_plaza_scenario(arguments.seed, arguments.player_count, arguments.duration_s)
+                          : load_scenario(arguments.scenario_path);
+  scenario.stereo_percent = arguments.is_stereo ? 100 : scenario.stereo_percent;
   EdgeSettings settings;
   settings.site.id = "determinism";
   settings.codec_name = arguments.codec_name.value_or(scenario.codec_name);
@@ -131,6 +133,7 @@ void add_determinism_command(CLI::App& app, CommandContext& context) {
       ->add_option("--codec", arguments->codec_name,
                    "An edge must start with this codec; default: the scenario's or the game's")
       ->type_name("NAME");
+  command->add_flag("--stereo", arguments->is_stereo, "Render every compared player in stereo");
   command->add_option("--output", arguments->output_path, "Write the checksums of every tick to this file");
   command->add_option("--picture", arguments->picture_path,
                       "Draw divergent frames into this PNG file; default: a temporary file");

@@ -30,7 +30,8 @@ BlockingRenderer::BlockingRenderer(const Game& game)
 }
 
 MaskedFrame BlockingRenderer::render_frame(const Scene& scene, std::uint8_t initial_sample) {
-  frame_ = {Bytes(format_.get_frame_size(), initial_sample), Bytes(format_.get_luma_size())};
+  const FrameFormat format = scene.get_frame_format(format_);
+  frame_ = {Bytes(format.get_frame_size(), initial_sample), Bytes(format.get_luma_size())};
   bool has_mask = false;
   if (renderer_) {
     renderer_->render(scene, frame_.pixels);

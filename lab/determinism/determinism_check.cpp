@@ -5,6 +5,9 @@
 #include <sstream>
 
 #include "determinism/input_stream.h"
+#include "imaging/frame_views.h"
+#include "loadgen/headset.h"
+#include "loadgen/player_context.h"
 #include "logic/state/logic_state.h"
 #include "protocol/errors.h"
 #include "world/state_hash.h"
@@ -21,10 +24,13 @@ constexpr std::string_view file_header = "tick inputs state frames";
 /// One logic state and its renderers. The twin differs in everything that a game must not depend on.
 class Replica {
  public:
-  Replica(const Game& game, bool is_twin)
-      : game_(game), is_twin_(is_twin), state_(std::make_unique<LogicState>(game.get_profile(), game.get_logic())) {}
+  Replica(const Game& game, const Scenario& scenario, bool is_twin)
+      : game_(game),
+        scenario_(scenario),
+        is_twin_(is_twin),
+        state_(std::make_unique<LogicState>(game.get_profile(), game.get_logic())) {}
 
-  /// Returns the frames of each tick. That of a session that is not open has no pixels.
+  /// Returns the frames of each tick, one for each eye in stereo. That of a session that is not open has no pixels.
   std::vector<std::vector<MaskedFrame>> run_batch(std::span<const TickInput> batch) {
     std::vector<std::vector<MaskedFrame>> frames;
     if (is_twin_) {
@@ -38,7 +44,9 @@ class Replica {
                          hash_bytes(state_->save_snapshot())};
       std::vector<MaskedFrame>& tick_frames = frames.emplace_back();
       for (std::size_t index = 0; index < input.poses.size(); ++index) {
-        const MaskedFrame& frame = tick_frames.emplace_back(render_frame(index + 1, input.poses[index]));
+        append_views(index, input.poses[index], tick_frames);
+      }
+      for (const MaskedFrame& frame : tick_frames) {
         has_cosmetic_masks_ = has_cosmetic_masks_ || !frame.cosmetic_mask.empty();
         tick.frames = extend_hash(tick.frames,
                                   frame.pixels.empty() || !frame.cosmetic_mask.empty() ? 0 : hash_bytes(frame.pixels));
@@ -52,7 +60,22 @@ class Replica {
   [[nodiscard]] const ChecksumList& get_checksums() const { return checksums_; }
 
  private:
-  MaskedFrame render_frame(SessionId session_id, const ViewPose& pose) {
+  void append_views(std::size_t player_index, ViewPose pose, std::vector<MaskedFrame>& frames) {
+    if (!scenario_.is_stereo_player(player_index)) {
+      frames.push_back(render_frame(player_index + 1, pose));
+      return;
+    }
+    pose.field_of_view = headset_eyes.get_head_field_of_view();
+    const MaskedFrame frame = render_frame(player_index + 1, pose, headset_eyes.compute_views(pose));
+    const FrameViews views{get_stereo_format(game_.get_profile().frame_format), eye_count};
+    for (std::size_t index = 0; index < eye_count; ++index) {
+      const ByteView mask = views.get_rows(ByteView(frame.cosmetic_mask), index);
+      MaskedFrame& view = frames.emplace_back(MaskedFrame{{}, {mask.begin(), mask.end()}});
+      std::ignore = views.extract_view(frame.pixels, index, view.pixels);
+    }
+  }
+
+  MaskedFrame render_frame(SessionId session_id, const ViewPose& pose, const std::optional<EyeViews>& eyes = {}) {
     const GameProfile& profile = game_.get_profile();
     const Entity* avatar = state_->get_entities().find_entity(session_id);
     if (avatar == nullptr) {
@@ -66,10 +89,13 @@ class Replica {
       std::ranges::reverse(entities);
     }
     BlockingRenderer& renderer = renderers_.try_emplace(session_id, game_).first->second;
-    return renderer.render_frame({state_->get_tick(), state_->get_tick(), pose, avatar, entities}, is_twin_ ? 0xFF : 0);
+    Scene scene{state_->get_tick(), state_->get_tick(), pose, avatar, entities};
+    scene.eyes = eyes;
+    return renderer.render_frame(scene, is_twin_ ? 0xFF : 0);
   }
 
   const Game& game_;
+  const Scenario& scenario_;
   bool is_twin_;
   std::unique_ptr<LogicState> state_;
   std::map<SessionId, BlockingRenderer> renderers_;
@@ -99,12 +125,14 @@ std::optional<FrameDifference> find_first_difference(const FrameFormat& format,
 }  // namespace
 
 DeterminismResult check_determinism(const Game& game, const Scenario& scenario, std::size_t rendered_player_count) {
+  check_stereo_support(scenario, game);
   InputStream stream(scenario, game, rendered_player_count);
-  Replica source(game, false);
-  Replica twin(game, true);
+  Replica source(game, scenario, false);
+  Replica twin(game, scenario, true);
   const FrameFormat& format = game.get_profile().frame_format;
-  const std::size_t tick_size =
-      std::min(rendered_player_count, scenario.players.size()) * (format.get_frame_size() + format.get_luma_size());
+  const std::size_t tick_size = std::min(rendered_player_count, scenario.players.size()) *
+                                (scenario.stereo_percent > 0 ? eye_count : 1) *
+                                (format.get_frame_size() + format.get_luma_size());
   const std::size_t batch_tick_count =
       std::clamp<std::size_t>(batch_size_max / (tick_size + 1), 1, batch_tick_count_max);
   DeterminismResult result;

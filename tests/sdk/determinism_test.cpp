@@ -31,6 +31,22 @@ TEST(Determinism, the_stand_in_game_is_deterministic_and_its_checksums_change) {
   EXPECT_NE(result.checksums[100].frames, result.checksums[200].frames);
 }
 
+TEST(Determinism, finds_a_difference_in_the_right_eye_alone) {
+  Scenario scenario = create_plaza_scenario(1, 8, 2);
+  scenario.stereo_percent = 50;
+  EXPECT_EQ(check_determinism(*create_creatures_game(), scenario, 2).divergence, std::nullopt);
+  ModifiedGame game;
+  EXPECT_THROW(std::ignore = check_determinism(game, scenario, 2), InputError);
+  game.profile.has_stereo = true;
+  std::uint8_t counter = 0;
+  game.frame_hook = [&](const Scene& scene, ByteView, MutableByteView frame) {
+    if (scene.eyes && scene.tick >= 70) {
+      frame.back() = ++counter;
+    }
+  };
+  EXPECT_EQ(check_determinism(game, scenario, 2).divergence, (Divergence{70, "frames"}));
+}
+
 TEST(Determinism, finds_the_first_tick_at_which_logic_reads_a_global_counter) {
   ModifiedGame game;
   std::uint32_t counter = 0;
