@@ -62,11 +62,12 @@ export class Client {
   static async connect(options: ConnectOptions): Promise<Client> {
     await checkSupport(options.settings);
     const algorithm: EcKeyGenParams = { name: "ECDSA", namedCurve: "P-256" };
-    const [module, certificate, decoderWorker] = await Promise.all([
+    const [module, certificate] = await Promise.all([
       loadCoreModule(),
       RTCPeerConnection.generateCertificate(algorithm),
-      options.settings.codec === "h264" ? startDecoderWorker() : null,
     ]);
+    // It starts last, since only a client ends it.
+    const decoderWorker = options.settings.codec === "h264" ? await startDecoderWorker() : null;
     return new Client(options, module, certificate, decoderWorker);
   }
 

@@ -72,8 +72,9 @@ std::deque<WorkerLoop> open_workers(const EdgeConfig& config, const NodeHooks& h
   if (has_gateway) {
     raise_descriptor_limit();
     gateway.emplace(std::move(sockets.back()), config.max_browser_connections, token_keys);
-    if (config.realtime_priority != 0) {
-      gateway->set_realtime_priority(config.realtime_priority);
+    // Below the workers, so that a flood of the gateway takes no core from them. They log a refusal.
+    if (config.realtime_priority > 1) {
+      gateway->set_realtime_priority(config.realtime_priority - 1);
     }
     sockets.pop_back();
   }

@@ -19,6 +19,8 @@ foreach(path ${paths})
       TIMEOUT 900 PROCESSORS 2 SKIP_RETURN_CODE 77 FIXTURES_REQUIRED wasm)
   endforeach()
 endforeach()
-# A browser that lacks CPU time decodes too late for the gate, so these two have the machine to themselves.
-set_tests_properties(browser.Browser.hands_over_200_times_with_loss browser.Browser.plays_the_page_at_the_size_of_a_phone
-  PROPERTIES TIMEOUT 1800 RUN_SERIAL TRUE)
+# These wait for completed handovers of pages or edges that need whole cores, so they have the machine to themselves.
+foreach(name hands_over_200_times_with_loss hands_over_on_a_page_whose_thread_is_never_idle
+    hands_over_an_emulated_headset_in_stereo_beside_a_phone plays_the_page_at_the_size_of_a_phone)
+  set_tests_properties(browser.Browser.${name} PROPERTIES TIMEOUT 1800 RUN_SERIAL TRUE)
+endforeach()
