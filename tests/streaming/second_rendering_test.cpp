@@ -105,6 +105,26 @@ TEST(SecondRendering, is_not_requested_on_the_reference_link) {
   EXPECT_EQ(game.second_rendering_count, 0);
 }
 
+TEST(SecondRendering, stops_while_the_edge_keeps_being_late_and_resumes_afterwards) {
+  Scenario scenario = create_stalling_players(4);
+  scenario.duration_s = 36;
+  for (ScenarioPlayer& player : scenario.players) {
+    player.waypoints.back().time_s = scenario.duration_s;
+  }
+  scenario.node_stalls = {{FaultTarget::edge_site, 0, 6, 16, 0.9, 0.03}};
+  const ModifiedCreatures game;
+  SimulatedCluster cluster(scenario, game);
+  const auto count_second_renderings = [&](Duration start_time, Duration end_time) {
+    cluster.advance_time(start_time - cluster.get_time());
+    game.second_rendering_count = 0;
+    cluster.advance_time(end_time - start_time);
+    return game.second_rendering_count;
+  };
+  EXPECT_GT(count_second_renderings(5s, 6s), 0);
+  EXPECT_EQ(count_second_renderings(9s, 16s), 0);
+  EXPECT_GT(count_second_renderings(34s, 35s), 0);
+}
+
 TEST(SecondRendering, of_a_defective_twin_fails_the_gate) {
   ModifiedCreatures game;
   game.frame_hook = [](const std::string& site_id, const Scene& scene, MutableByteView frame) {

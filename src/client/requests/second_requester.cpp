@@ -3,10 +3,12 @@
 namespace twinrender {
 namespace {
 
-/// A path that delivers under half of so many second renderings in time gets none for a pause, which
-/// doubles with each such review.
+/// A path that delivers under half of so many second renderings in time gets none for a pause.
 constexpr int reviewed_request_count = 30;
-constexpr int pause_exponent_max = 4;
+/// Each recurrence multiplies the pause by the factor.
+constexpr TickCount pause_tick_count_min = ticks_per_second / 4;
+constexpr TickCount pause_tick_count_max = 16 * ticks_per_second;
+constexpr TickCount pause_factor = 4;
 
 /// After the lead falls, FrameSchedule keeps its earlier deadlines for up to this long, and so renders older poses.
 constexpr TickCount deadline_memory_tick_count = 24;
@@ -42,6 +44,10 @@ bool SecondRequester::needs_second_rendering(Tick tick) const {
 
 TimePoint SecondRequester::send_requests(TimePoint now, std::span<Stream* const> streams,
                                          const PlayoutConditions& conditions) {
+  // An edge sees neither its host's other edges nor the queues of its network, which the extra frames would fill.
+  if (conditions.is_edge_busy || conditions.link.excess_delay > context_.playout.get_timing().slack) {
+    pause_requests(now);
+  }
   if (now < pause_end_time_ || std::ranges::none_of(streams, can_render_again) || !has_spare_capacity(conditions)) {
     return never;
   }
@@ -62,11 +68,17 @@ void SecondRequester::review_requests(TimePoint now) {
     return;
   }
   if (2 * std::exchange(context_.displayed_second_count, 0) < std::exchange(request_count_, 0)) {
-    pause_end_time_ = now + get_tick_duration(ticks_per_second << pause_exponent_);
-    pause_exponent_ = std::min(pause_exponent_ + 1, pause_exponent_max);
-  } else {
-    pause_exponent_ = 0;
+    pause_requests(now);
   }
+}
+
+void SecondRequester::pause_requests(TimePoint now) {
+  if (now >= pause_end_time_) {
+    pause_tick_count_ = now - pause_end_time_ < clean_interval
+                            ? std::min(pause_factor * pause_tick_count_, pause_tick_count_max)
+                            : pause_tick_count_min;
+  }
+  pause_end_time_ = now + get_tick_duration(pause_tick_count_);
 }
 
 void SecondRequester::send_request(TimePoint now, Tick tick, std::span<Stream* const> streams,

@@ -25,6 +25,8 @@ class SecondRequester {
   [[nodiscard]] bool needs_second_rendering(Tick tick) const;
   /// Pauses the requests if most of the recent ones were not displayed.
   void review_requests(TimePoint now);
+  /// Starts or extends a pause. One that follows the previous within clean_interval is longer.
+  void pause_requests(TimePoint now);
   void send_request(TimePoint now, Tick tick, std::span<Stream* const> streams, const PlayoutConditions& conditions);
 
   ClientContext& context_;
@@ -33,7 +35,7 @@ class SecondRequester {
   Tick due_tick_ = 0;      ///< Of the previous call.
   Tick early_tick_ = 0;    ///< The last one that was requested early and again.
   int request_count_ = 0;  ///< Since the last review_requests() that had enough.
-  int pause_exponent_ = 0;
+  TickCount pause_tick_count_ = 0;
   TimePoint request_time_ = distant_past;
   TimePoint pause_end_time_ = distant_past;
 };
