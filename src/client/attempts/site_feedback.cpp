@@ -32,7 +32,7 @@ void record_failed_attempt(TimePoint now, SiteSelector& selector, const Attempt&
 
 void record_completed_attempt(TimePoint now, SiteSelector& selector, const Stream* source, SourceHealth source_health,
                               const Stream& twin) {
-  selector.record_switch(now, twin.get_site().id);
+  selector.record_switch(now, twin.get_site().id, source_health > SourceHealth::suspect);
   if (source == nullptr || source->get_site().id == twin.get_site().id) {
     return;
   }

@@ -103,7 +103,7 @@ void SiteSelector::move_projection(GeoPosition origin) {
   update_site_positions();
 }
 
-void SiteSelector::record_switch(TimePoint now, const std::string& server_id) {
+void SiteSelector::record_switch(TimePoint now, const std::string& server_id, bool has_source_failed) {
   const std::optional<std::string> source_id = std::exchange(serving_server_id_, server_id);
   const std::optional<PlanePosition> source_position = serving_site_position_;
   update_serving_position();
@@ -112,7 +112,8 @@ void SiteSelector::record_switch(TimePoint now, const std::string& server_id) {
   }
   if (source_id && source_position != serving_site_position_) {
     dwell_timer_.start(now, filter_);
-    if (ServerRecord* record = touch_record(*source_id)) {
+    // The player has not chosen to leave a failed source, so only its penalty delays the return.
+    if (ServerRecord* record = has_source_failed ? nullptr : touch_record(*source_id)) {
       record->departure_time = now;
     }
   }

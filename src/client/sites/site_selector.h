@@ -58,7 +58,7 @@ class SiteSelector {
   [[nodiscard]] std::span<const NearbySite> get_nearby_sites() const { return nearby_sites_.get_sites(); }
 
   /// Records a completed join, handover or recovery.
-  void record_switch(TimePoint now, const std::string& server_id);
+  void record_switch(TimePoint now, const std::string& server_id, bool has_source_failed = false);
   /// The server is not proposed again before retry_delay, plus jitter, has passed.
   void record_refusal(TimePoint now, const std::string& server_id, Duration retry_delay);
   /// The server is the best of its site, which counts as this late for failure_penalty, plus jitter.
