@@ -24,6 +24,8 @@ from radio_conditions import create_argument_parser, play_scenario
 FAULT_START_S = 10
 FAULT_INTERVAL_S = 4
 SERVERS_PER_SITE = 5
+VOTER_COUNT = 4
+THEFT_INTERVAL_S = 30
 COMMON_FIGURES = ["handover_count", "freeze_p99_ms", "missed_refreshes_percent", "ungated_switch_count",
                   "loadgen_lag_p99_ms"]
 
@@ -76,8 +78,8 @@ def add_short_pauses(run: Run) -> str:
                                 target=f"edge:{site_id}", duration_s=0.08) for index, site_id in enumerate(site_ids))
 
 
-def add_stalling_servers(run: Run) -> str:
-    """Gives each site several servers, and pauses a tenth of all for half of the time, at most one per site."""
+def add_siblings(run: Run) -> list[dict[str, str]]:
+    """Gives each site several servers, named SITE-1 and so on. Returns the sites."""
     sites_path = run.scenario_directory / "sites.csv"
     with sites_path.open(newline="") as file:
         sites = list(csv.DictReader(file))
@@ -86,11 +88,34 @@ def add_stalling_servers(run: Run) -> str:
         writer.writeheader()
         writer.writerows(site | {"site_id": f"{site['site_id']}-{number}"}
                          for site in sites for number in range(1, SERVERS_PER_SITE + 1))
+    return sites
+
+
+def add_stalling_servers(run: Run) -> str:
+    """Pauses a tenth of all servers for half of the time, at most one per site."""
+    sites = add_siblings(run)
     stalled_sites = random.Random(run.seed).sample(sites, max(2, round(len(sites) * SERVERS_PER_SITE / 10)))
     stalls_ms = [100 + 200 * index // (len(stalled_sites) - 1) for index in range(len(stalled_sites))]
     return "".join(format_table("node_stalls", target=f"edge:{site['site_id']}-1", stall_ms=stall_ms,
                                 period_s=2 * stall_ms / 1000, start_s=FAULT_START_S)
                    for site, stall_ms in zip(stalled_sites, stalls_ms))
+
+
+def add_stolen_time(run: Run) -> str:
+    """Takes 10 to 50% of the CPU time of every server and voter, in pauses of 10 to 100 ms and bursts of 1 to 5 s."""
+    generator = random.Random(run.seed)
+    targets = [f"edge:{site['site_id']}-{number}" for site in add_siblings(run)
+               for number in range(1, SERVERS_PER_SITE + 1)]
+    targets += [f"logic:{number}" for number in range(1, VOTER_COUNT + 1)]
+    tables = []
+    for target in targets:
+        end_s = 0.0
+        while (start_s := end_s + generator.expovariate(1 / THEFT_INTERVAL_S)) < run.duration_s - 1:
+            end_s = min(start_s + generator.uniform(1, 5), run.duration_s)
+            stall_ms = 10 ** generator.uniform(1, 2)
+            tables.append(format_table("node_stalls", target=target, stall_ms=stall_ms, start_s=start_s, end_s=end_s,
+                                       period_s=stall_ms / 1000 / generator.uniform(0.1, 0.5)))
+    return "".join(tables)
 
 
 def measure_edge_costs(report: dict[str, Any]) -> Figures:
@@ -122,6 +147,9 @@ CONDITIONS = {
         measure_history=lambda run: measure_evacuations(run.result_directory, run.scenario_directory),
         reported_figures=("evacuation_freezes_ms", "evacuation_duration_s", "stalling_arrival_count"),
         replaced_checks=(*UNGATED_GUARDS, "missed_refreshes_percent", "freeze")),
+    "stolen-time": Condition(
+        {"freeze_p99_ms": 0}, {"base_delay_ms": 5, "jitter_ms": 1.5}, prepare_scenario=add_stolen_time,
+        reported_figures=("frozen_handover_count", "handover_completed_percent", *COST_FIGURES)),
     "long-path": Condition(FRESH_POSE_LIMITS | {"freeze_p999_ms": 0, "extra_frames_percent": 15},
                            {"base_delay_ms": 7}, reported_figures=COST_FIGURES),
     "blackouts": Condition(FRESH_POSE_LIMITS | {"freeze_p99_ms": 0}, {"handover_blackout_ms": 40},

@@ -65,10 +65,15 @@ EdgeNode::EdgeNode(TimePoint now, EdgeSettings settings, const Game& game,
 
 void EdgeNode::poll(TimePoint now, std::int64_t now_unix_s) {
   handshake_server_.set_wall_clock(now_unix_s);
-  if (const Duration length = load_sampler_.record_poll(now); length > Duration{}) {
+  // In an outage of the logic tier, the probes of all clients stall every server.
+  if (const Duration length = load_sampler_.record_poll(now);
+      length > Duration{} && lag_monitor_.is_current(now - length)) {
     site_admission_.record_stall({now, length, host_->read_cpu_time()});
   }
-  stalls_.record_poll(now);
+  // Pacing ends a quota's pauses, and leaves no CPU time for the frames that added lead requests at once.
+  if (cpu_pacer_.count_allowed_frames(now, *host_) == std::numeric_limits<std::size_t>::max()) {
+    stalls_.record_poll(now);
+  }
   for (const Command& command : exchange_.commands.take_all()) {
     feed_.submit_command(command);
   }
@@ -100,6 +105,7 @@ void EdgeNode::poll(TimePoint now, std::int64_t now_unix_s) {
     }
     view_.clock = feed_.get_clock();
     view_.feed_delay = feed_.get_typical_delay();
+    view_.pause_ms = to_saturated_ms(stalls_.get_pause_length());
     view_.instance_count = static_cast<std::uint32_t>(table_.get_size());
     site_admission_.fill_view(now, view_);
     exchange_.publish_view(view_);

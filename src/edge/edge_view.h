@@ -49,6 +49,7 @@ struct EdgeView {
   bool is_slow = false;
   std::uint16_t lateness_ms = 0;       ///< See SiteStatus.
   std::uint8_t commit_tick_count = 0;  ///< See SiteStatus.
+  std::uint8_t pause_ms = 0;           ///< See StreamStatus.
   TimePoint drain_deadline = distant_past;
   /// The link is saturated, so resends would displace frames.
   bool is_egress_limited = false;

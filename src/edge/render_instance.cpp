@@ -240,7 +240,8 @@ StreamStatus RenderInstance::create_status(TimePoint now) {
                       .render_latency_ms = to_saturated_ms((record_->render_latency_ms + work_time_ms_) * 1ms),
                       .has_second_rendering =
                           context_.game.get_profile().has_second_rendering && context_.has_room_for_second_renderings,
-                      .stored_report_sequence = report_receiver_.take_confirmation()};
+                      .stored_report_sequence = report_receiver_.take_confirmation(),
+                      .pause_ms = view.pause_ms};
   if (now < view.drain_deadline) {
     status.drain_remaining_ms = static_cast<std::uint32_t>((view.drain_deadline - now) / 1ms);
   }

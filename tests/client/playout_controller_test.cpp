@@ -188,6 +188,13 @@ TEST_F(Playout, only_a_second_gap_adds_lead) {
   EXPECT_EQ(plan.state_lag, 3U);
 }
 
+TEST_F(Playout, the_first_gap_adds_lead_on_a_long_path) {
+  conditions.excess_round_trip = 10ms;
+  EXPECT_LT(get_slack(run_for(1s)), 45ms);
+  EXPECT_GT(get_slack(record_gaps({40})), 100ms);
+  EXPECT_LT(get_slack(run_for(11s)), 45ms);
+}
+
 TEST_F(Playout, one_outlier_does_not_raise_the_lead) {
   EXPECT_LT(get_slack(record_gaps({40, 41, 130, 39, 40})), 43ms + tick_period);
 }

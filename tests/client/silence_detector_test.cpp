@@ -79,6 +79,7 @@ TEST_F(SilenceDetectorTest, a_burst_has_three_hedges_and_another_follows_every_1
   for (int second = 0; second < 25; ++second) {
     hedge_count += answer_probe(missing_frame_timeout) == SourceHealth::silent ? 1 : 0;
     now = start_time + 1s;
+    detector = {};
     start_silence();
   }
   EXPECT_EQ(hedge_count, 5);
@@ -94,6 +95,18 @@ TEST_F(SilenceDetectorTest, an_overlap_needs_no_token_and_switches_after_four_ti
 TEST_F(SilenceDetectorTest, an_evacuation_outlasts_a_stall) {
   source.has_overlap = source.is_stall_expected = true;
   EXPECT_EQ(answer_probe(missing_frame_timeout), SourceHealth::suspect);
+}
+
+TEST_F(SilenceDetectorTest, a_source_that_has_returned_from_a_hedge_gets_450_ms_for_30_s) {
+  ASSERT_EQ(answer_probe(missing_frame_timeout), SourceHealth::silent);
+  start_silence();
+  EXPECT_EQ(answer_probe(missing_frame_timeout), SourceHealth::suspect);
+  EXPECT_EQ(detector.get_deadline(), start_time + 320ms);
+  EXPECT_EQ(get_switch_silence(), 450ms);
+  start_silence();
+  now += 30s;
+  start_silence();
+  EXPECT_EQ(answer_probe(missing_frame_timeout), SourceHealth::silent);
 }
 
 TEST_F(SilenceDetectorTest, after_an_outage_the_source_has_one_timeout_and_round_trip_and_its_queue) {

@@ -1,6 +1,5 @@
 #include "overload_support.h"
 #include "scenario/generator/generator.h"
-#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -332,13 +331,10 @@ double measure_loss_per_stall(std::uint64_t seed) {
   return static_cast<double>(missed_count) / static_cast<double>(scenario.players.size() * stall_count);
 }
 
-TEST(LoadedSite, known_issue_loses_little_more_than_the_frames_of_a_stall_with_any_seed) {
-  double missed_count = 0;
-  for (std::uint64_t seed = 1; seed <= 10 && missed_count <= 1; ++seed) {
-    missed_count = measure_loss_per_stall(seed);
+TEST(LoadedSite, loses_little_more_than_the_frames_of_a_stall_with_any_seed) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    EXPECT_LE(measure_loss_per_stall(seed), 1) << "seed=" << seed;
   }
-  EXPECT_LT(missed_count, 1.15) << "the known issue has worsened";
-  EXPECT_KNOWN_FAILURE(EXPECT_LE(missed_count, 1));
 }
 
 TEST(QuietSite, keeps_its_capacity_through_a_scheduling_stall) {

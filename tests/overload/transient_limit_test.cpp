@@ -213,6 +213,8 @@ class OutdatedQuota : public testing::TestWithParam<int> {
 
   void run_until_arrivals(std::size_t join_count) {
     Scenario scenario = create_street(2, 20);
+    // With playout delay, no frame is lost to the stalls, and the limit ends with them.
+    scenario.client.latency_budget = {};
     scenario.sites[0].render_extra_cost = 80;
     scenario.sites[1].max_sessions = site_player_count;
     add_players(scenario, site_player_count, 0, 0);

@@ -39,6 +39,42 @@ TEST(HedgedRecovery, a_running_twin_replaces_a_source_within_67_ms) {
   }
 }
 
+TEST(HedgedRecovery, a_twin_that_is_still_warming_up_replaces_a_source_within_67_ms) {
+  for (Duration overlap_time = 10ms; overlap_time < 150ms; overlap_time += 7ms) {
+    SimulatedCluster cluster = start_cluster(create_handover_scenario());
+    ASSERT_TRUE(cluster.run_until_phase("p1", HandoverPhase::warming));
+    cluster.advance_time(overlap_time);
+    cluster.get_site("s1").crash();
+    cluster.advance_time(1500ms);
+    EXPECT_LE(cluster.evaluate_run().get_figure("recovery_max_ms").value(), 67) << "overlap_ms=" << overlap_time / 1ms;
+  }
+}
+
+TEST(HedgedRecovery, players_return_to_a_restarted_server_before_they_are_overdue) {
+  Scenario scenario = create_residents(14);
+  add_server_faults(scenario, {.at_s = 3, .action = FaultAction::kill, .duration_s = 2}, 0, 1);
+  SimulatedCluster cluster = start_cluster(scenario);
+  const Evaluation evaluation = finish_run(cluster);
+  EXPECT_EQ(evaluation.get_figure("handover_count"), player_count);
+  EXPECT_LE(record_figure(evaluation, "overdue_percent"), 5);
+  EXPECT_EQ(evaluation.get_figure("return_percent"), 0);
+}
+
+TEST(HedgedRecovery, a_network_that_has_stalled_before_moves_nobody_with_a_stall_of_300_ms) {
+  SimulatedCluster cluster = start_cluster(create_residents(10));
+  for (const Duration stall_time : {90ms, 300ms}) {
+    cluster.advance_time(2s);
+    cluster.set_datagram_filter([](const RadioDatagram& datagram) { return datagram.site_index != 0; });
+    cluster.advance_time(stall_time);
+    cluster.set_datagram_filter(nullptr);
+  }
+  cluster.advance_time(2s);
+  EXPECT_EQ(count_served_players(cluster, "s1-1"), player_count);
+  cluster.get_site("s1-1").crash();
+  cluster.advance_time(600ms);
+  EXPECT_EQ(count_served_players(cluster, "s1-1"), 0);
+}
+
 TEST(HedgedRecovery, a_pause_of_up_to_100_ms_causes_no_switch_and_leaves_no_instance) {
   for (const Duration pause : {40ms, 60ms, 80ms, 100ms}) {
     SimulatedCluster cluster = start_cluster(create_residents(4));

@@ -131,6 +131,34 @@ TEST(StallingServers, a_server_that_pauses_for_half_of_the_time_loses_its_player
   }
 }
 
+TEST(StallingServers, a_server_that_starts_to_pause_costs_no_refresh_after_its_second_pause) {
+  for (const double pause_s : {0.03, 0.06, 0.1}) {
+    Scenario scenario = create_server_street({1}, 200, 8);
+    add_players(scenario, 20, 0, 0);
+    for (ScenarioPlayer& player : scenario.players) {
+      player.taps.clear();
+    }
+    add_periodic_pauses(scenario, pause_s, 8);
+    SimulatedCluster cluster = start_cluster(scenario);
+    cluster.advance_time(3s + from_seconds(4 * pause_s) + 200ms);
+    const auto missed_count = cluster.get_player_counters().missed_refresh_count;
+    cluster.run_to_end();
+    EXPECT_EQ(cluster.get_player_counters().missed_refresh_count, missed_count) << "pause_s=" << pause_s;
+  }
+}
+
+TEST(StallingServers, no_handover_switches_to_a_twin_whose_server_has_started_to_pause) {
+  SimulatedCluster cluster = start_cluster(create_handover_scenario());
+  ASSERT_TRUE(cluster.run_until_phase("p1", HandoverPhase::matching));
+  const auto missed_count = cluster.get_player_counters().missed_refresh_count;
+  for (int count = 0; count < 4; ++count) {
+    cluster.get_site("s2").stall(300ms);
+    cluster.advance_time(600ms);
+  }
+  EXPECT_EQ(cluster.get_player("p1").get_status().serving_site_id, "s1");
+  EXPECT_EQ(cluster.get_player_counters().missed_refresh_count, missed_count);
+}
+
 TEST(StallingServers, pauses_of_100_ms_evacuate_through_the_gate_and_the_players_return_once) {
   Scenario scenario = create_server_street({1, 1}, 200, 45);
   add_players(scenario, 20, 0, 0);

@@ -107,7 +107,7 @@ TEST(CityLearning, first_player_of_a_pausing_edge_misses_no_refresh) {
   add_player(scenario, -100, 250);
   SimulatedCluster cluster(scenario, get_tiny_game());
   cluster.run_to_end();
-  EXPECT_TRUE(cluster.get_site("s1").get_node().get_stalls().get_stalls().site_gaps.is_empty());
+  EXPECT_EQ(cluster.get_site("s1").get_node().get_stalls().get_pause_length(), 0ms);
   const Evaluation evaluation = cluster.evaluate_run();
   EXPECT_EQ(evaluation.get_figure("handover_count"), 1);
   EXPECT_EQ(evaluation.get_figure("missed_refresh_count"), 0);

@@ -122,7 +122,7 @@ TEST_F(StallAggregatorTest, gaps_that_the_edges_pauses_explain_are_no_evidence_f
     aggregator.record_poll(now);
     aggregator.record_poll(now + 44ms);
   });
-  EXPECT_EQ(aggregator.get_stalls().site_gaps.get_gap(), 42ms);
+  EXPECT_EQ(aggregator.get_pause_length(), 44ms);
   run_seconds(10, [&](int) { add_vehicle(create_report(200, 56, true)); });
   EXPECT_EQ(boundary_gap_count, 0);
   EXPECT_TRUE(aggregator.get_hotspots().empty());

@@ -90,9 +90,9 @@ TEST(StallPrior, expects_a_hotspot_only_around_it) {
 
 TEST(StallPrior, applies_the_gaps_of_the_named_sites_within_gap_max) {
   NoisyPlayer player(1);
-  player.prior.set_site_stalls("s2", {.site_gaps = gaps});
+  player.prior.set_site_stalls("s2", {.boundary_gaps = gaps});
   EXPECT_EQ(player.prior.get_expected_gap(player.now, 1s, "s1"), 0ms);
-  player.prior.set_site_stalls("s2", {.site_gaps = gaps});
+  player.prior.set_site_stalls("s2", {.boundary_gaps = gaps});
   EXPECT_EQ(player.prior.get_expected_gap(player.now, 1s, "s1", "s2"), 90ms);
   EXPECT_EQ(player.prior.get_expected_gap(player.now, 70ms, "s2"), 60ms);
   player.prior.set_site_stalls("s2", {});

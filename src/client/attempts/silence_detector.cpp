@@ -27,6 +27,7 @@ SourceHealth SilenceDetector::assess_health(TimePoint now, const SourceSample& s
                                             BurstAllowance& hedge_allowance) {
   suspicion_time_ = source.activity_time + missing_frame_timeout;
   if (witness_ && witness_->time < suspicion_time_) {
+    return_time_ = witness_->is_radio_clear ? now : return_time_;
     witness_.reset();
   }
   if (!witness_) {
@@ -34,11 +35,11 @@ SourceHealth SilenceDetector::assess_health(TimePoint now, const SourceSample& s
     return now < suspicion_time_ ? SourceHealth::healthy : SourceHealth::suspect;
   }
   const TimePoint failure_time = get_failure_time(source, *witness_);
-  // An evacuation waits for the gate through the stalls that have caused it.
-  const bool is_crash_likely =
-      witness_->is_radio_clear && !witness_->is_server_alive && !(source.has_overlap && source.is_stall_expected);
-  const TimePoint hedge_time = is_crash_likely ? witness_->time : failure_time;
-  switch_time_ = std::max(failure_time, source.activity_time + stall_timeout);
+  // Another stall is far likelier than a crash, and its players leave a stalling server through the gate.
+  const bool is_stall_expected = source.is_stall_expected || now - return_time_ < damping_window;
+  const bool is_crash_likely = witness_->is_radio_clear && !witness_->is_server_alive && !is_stall_expected;
+  switch_time_ = std::max(failure_time, source.activity_time + (is_stall_expected ? attempt_timeout : stall_timeout));
+  const TimePoint hedge_time = is_crash_likely ? witness_->time : std::max(failure_time, switch_time_ - reply_timeout);
   // A hedge costs an admission and two commands in the log, so it has the rate limit of handovers.
   const Duration token = damping_window / AttemptLimiter::attempt_count_max;
   if (now >= hedge_time && now < switch_time_ && !source.has_overlap && !witness_->has_hedge_token &&

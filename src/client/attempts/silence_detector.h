@@ -11,7 +11,8 @@ namespace twinrender {
 
 /// Decides when a silent source's replacement is requested, and when it is displayed. A silence counts only once a
 /// witness, which is a probed server or a twin, shows that the radio works. A request before the switch time is a
-/// hedge, which the source's return cancels. Both times are earliest if the first round of probes shows a crash.
+/// hedge, which the source's return cancels. Both times are earliest if the first round of probes shows a crash,
+/// and latest if the source is known to stall.
 /// See journal/hedged-recovery.md.
 class SilenceDetector {
  public:
@@ -44,6 +45,7 @@ class SilenceDetector {
 
   TimePoint suspicion_time_ = never;
   std::optional<Witness> witness_;
+  TimePoint return_time_ = distant_past;  ///< When the source last ended a silence that had looked like a crash.
   TimePoint deadline_ = never;
   TimePoint switch_time_ = distant_past;
 };

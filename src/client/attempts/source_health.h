@@ -30,7 +30,7 @@ struct SourceSample {
   /// False while the device's requests, display or decoder explain a lack of frames.
   bool is_frame_expected = false;
   bool has_overlap = false;        ///< A handover has requested its twin.
-  bool is_stall_expected = false;  ///< The edge has stated that it is slow.
+  bool is_stall_expected = false;  ///< The edge has stated that it is slow, or that it or its network stalls.
 };
 
 }  // namespace twinrender

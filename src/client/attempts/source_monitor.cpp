@@ -45,7 +45,8 @@ SourceHealth assess_source_health(TimePoint now, FailureDetector& detector, cons
        .is_frame_expected = context.requested_tick > feedback.decoded_tick && !is_display_paused &&
                             feedback.failed_tick <= feedback.decoded_tick,
        .has_overlap = has_overlap,
-       .is_stall_expected = status.should_evacuate},
+       // A single stall adds at most a third of the tolerance.
+       .is_stall_expected = status.should_evacuate || status.lateness_ms > site_lateness_tolerance_ms / 3},
       get_status_tick(now, context.timeline, status));
 }
 

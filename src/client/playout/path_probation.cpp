@@ -9,6 +9,17 @@ constexpr std::uint32_t witness_count_min = 32;
 /// Nearly as long as a freeze after the switch counts against the handover.
 constexpr Duration probation_time = 900ms;
 
+/// True if the edge has delayed one of the recent frames of stream by more than slack.
+bool has_recent_pause(const Stream& stream, Duration slack) {
+  for (TickCount age = 0; age < prediction_tick_count_max; ++age) {
+    const std::optional<FrameArrival> arrival = stream.find_arrival(subtract_saturated(stream.get_newest_tick(), age));
+    if (arrival && arrival->edge_delay > slack) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 bool is_path_on_probation(TimePoint now, const Stream& source, const Stream& twin, const RequestTiming& timing) {
@@ -16,8 +27,13 @@ bool is_path_on_probation(TimePoint now, const Stream& source, const Stream& twi
   const std::optional<FirstFrame> first_frame = twin.get_first_frame();
   // Other players wait for the room that an overlap takes at a full site.
   const bool is_room_scarce = status.pressure > 0 || twin.get_status().pressure > 0;
-  if (status.should_leave || status.should_evacuate || source.has_slow_feed() || is_room_scarce || !first_frame ||
-      now - first_frame->receive_time >= probation_time) {
+  if (status.should_leave || status.should_evacuate || source.has_slow_feed() || !first_frame) {
+    return false;
+  }
+  if (has_recent_pause(twin, timing.slack)) {
+    return true;
+  }
+  if (is_room_scarce || now - first_frame->receive_time >= probation_time) {
     return false;
   }
   // Added slack protects only the frames that are requested from then on.

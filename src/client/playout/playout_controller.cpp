@@ -76,8 +76,8 @@ Duration PlayoutController::get_slack_floor(const PlayoutConditions& conditions)
 Duration PlayoutController::choose_slack(TimePoint now, const PlayoutConditions& conditions,
                                          const GapForecast& forecast) {
   const Duration slack_max = get_slack_max();
-  const Duration gap =
-      std::max(forecast.recurring_length, conditions.expected_gap <= slack_max ? conditions.expected_gap : Duration{});
+  const Duration gap = std::max({forecast.recurring_length, conditions.edge_pause,
+                                 conditions.expected_gap <= slack_max ? conditions.expected_gap : Duration{}});
   const bool needs_resends = conditions.link.has_long_bursts() && tuning_.is_retransmission_enabled;
   const Duration jitter_margin = get_jitter_margin(conditions.link);
   const bool has_long_tail = gap > base_slack + jitter_margin || needs_resends;
@@ -101,8 +101,11 @@ Duration PlayoutController::choose_slack(TimePoint now, const PlayoutConditions&
   Duration slack{};
   if (timing_.whole_budget_time) {
     slack = slack_max;
-  } else if (timing_.has_unbounded_gaps) {
-    slack = base_slack + from_seconds(burst_budget_share * to_seconds(tuning_.latency_budget));
+  } else if (timing_.has_unbounded_gaps ||
+             (has_recent_gap && timing_.is_path_long && !conditions.link.has_recent_queue)) {
+    // It takes seconds to tell random bursts from periodic ones, so a long path assumes them from its first gap on.
+    slack =
+        std::max(gap + gap_margin, base_slack + from_seconds(burst_budget_share * to_seconds(tuning_.latency_budget)));
   } else if (has_long_tail) {
     // The next frame reveals a burst, whose resend takes a round trip.
     slack = std::max(gap + gap_margin, needs_resends ? base_slack + tick_period + conditions.round_trip : Duration{});

@@ -2,8 +2,8 @@
 
 #include "client/api/client_settings.h"
 #include "client/playout/decode_latency_meter.h"
-#include "client/playout/gap_history.h"
 #include "client/rate/rate_controller.h"
+#include "protocol/gap_history.h"
 
 namespace twinrender {
 
@@ -28,6 +28,7 @@ struct PlayoutConditions {
   bool is_codec_lossless = true;
   /// The gap that other sessions' reports predict here, or 0.
   Duration expected_gap{};
+  Duration edge_pause{};   ///< The largest StreamStatus::pause_ms of the streams.
   Duration typical_gap{};  ///< See StallPrior::get_typical_gap().
   LinkEstimate link;
   ByteBudget budget;

@@ -1,7 +1,7 @@
 #include "client/playout/stall_prior.h"
 
-#include "client/playout/gap_history.h"
 #include "client/playout/stall_locator.h"
+#include "protocol/gap_history.h"
 
 namespace twinrender {
 namespace {
@@ -58,7 +58,6 @@ Duration StallPrior::get_expected_gap(TimePoint now, Duration gap_max, std::stri
     typical_gap_ms_ = std::max<int>(typical_gap_ms_, median_ms);
   };
   for (const SiteStalls& stalls : {get_site_stalls(site_id), get_site_stalls(other_site_id)}) {
-    gap = std::max(gap, stalls.site_gaps.get_gap(gap_max));
     add_local_gaps(is_near_boundary_ || is_near_handover_ ? stalls.boundary_gaps : GapProfile{});
   }
   std::ranges::for_each(nearby_hotspot_gaps_, add_local_gaps);

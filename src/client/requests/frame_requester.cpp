@@ -107,6 +107,7 @@ PlayoutConditions FrameRequester::update_conditions(TimePoint now) {
       conditions.round_trip = std::max(conditions.round_trip, stream->get_response_time());
       conditions.is_edge_busy = conditions.is_edge_busy || stream->get_status().is_edge_late;
       conditions.are_paths_long = conditions.are_paths_long || stream->get_status().are_paths_long;
+      conditions.edge_pause = std::max<Duration>(conditions.edge_pause, stream->get_status().pause_ms * 1ms);
       frame_rate_max_ = std::min(frame_rate_max_, stream->get_status().frame_rate_max);
       const double distance_m = get_distance_m(context_.selector.get_filter().predict_position(now),
                                                context_.selector.get_projection().project(stream->get_site().position));
@@ -279,7 +280,7 @@ StreamRole FrameRequester::get_role(const Stream& stream) const {
   if (&stream == attempts_.get_source()) {
     return attempts_.get_twin() != nullptr ? StreamRole::handing_over : StreamRole::displayed;
   }
-  return attempts_.is_replacing_source() ? StreamRole::replacement : StreamRole::twin;
+  return attempts_.is_twin_urgent() ? StreamRole::replacement : StreamRole::twin;
 }
 
 }  // namespace twinrender

@@ -25,7 +25,8 @@ bool CpuController::Worker::is_blocked() const {
 
 void CpuController::record_stall(Stall stall) {
   stall.cpu_time += external_cpu_time_;
-  supply_.record_stall(stall, edge_.has_recent_failure(stall.end_time));
+  // Clients answer a recurring stall of learned_gap_min with playout delay, so it fails no frame.
+  supply_.record_stall(stall, edge_.has_recent_failure(stall.end_time) || stall.length >= learned_gap_min);
 }
 
 void CpuController::record_game_calls(std::size_t worker_index, std::uint64_t transition_count) {

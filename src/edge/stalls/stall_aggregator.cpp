@@ -21,8 +21,8 @@ constexpr std::chrono::seconds radio_gap_lifetime(1U << site_test.decay_shift);
 
 Duration sum_gaps(const SiteStalls& stalls, const std::vector<Hotspot>& hotspots) {
   // A suspicion counts less, so that its confirmation is sent at once.
-  Duration sum = stalls.site_gaps.get_gap() + stalls.radio_gap_ms * 1ms + 2 * stalls.boundary_gaps.get_gap() +
-                 stalls.suspected_boundary_gaps.get_gap();
+  Duration sum =
+      stalls.radio_gap_ms * 1ms + 2 * stalls.boundary_gaps.get_gap() + stalls.suspected_boundary_gaps.get_gap();
   for (const Hotspot& hotspot : hotspots) {
     sum += hotspot.gaps.get_gap();
   }
@@ -35,13 +35,14 @@ StallAggregator::StallAggregator(GeoPosition site_position, BootId boot_id, Dura
     : boot_id_(boot_id),
       poll_interval_(poll_interval),
       interior_gaps_(site_test),
-      pauses_(site_test),
       hotspot_finder_(site_position, reporters_) {}
 
 void StallAggregator::record_poll(TimePoint now) {
   const TimePoint previous_time = std::exchange(poll_time_, now).value_or(now);
-  if (const std::optional<std::uint8_t> gap_ms = encode_gap(now - previous_time - poll_interval_)) {
-    pauses_.add_gap(*gap_ms);
+  // A pause also delays the requests that were waiting for the next poll.
+  if (encode_gap(now - previous_time - poll_interval_)) {
+    pauses_.record_gap(now, {now - previous_time});
+    pause_length_ = pauses_.update_forecast(now).recurring_length;
   }
 }
 
@@ -57,7 +58,7 @@ void StallAggregator::add_report(TimePoint now, const ReportedStall& stall) {
   reporter.position = report.position;
 
   // Gaps of one cause differ by up to a tick. Those that occur all over the site say nothing about a position.
-  const bool is_local = gap > std::max<Duration>(stalls_.site_gaps.get_gap(), stalls_.radio_gap_ms * 1ms) + tick_period;
+  const bool is_local = gap > std::max<Duration>(pause_length_, stalls_.radio_gap_ms * 1ms) + tick_period;
   if (!is_gap || (is_local && (!report.is_near_boundary || gap > stalls_.boundary_gaps.get_gap()))) {
     hotspot_finder_.add_report(stall);
   }
@@ -90,8 +91,7 @@ std::optional<ReportStallsCommand> StallAggregator::take_command(TimePoint now, 
     return std::nullopt;
   }
   command_time_ = advance_on_grid(command_time_.value_or(now), command_interval, now);
-  pauses_.add_exposure(1);
-  pauses_.finish_second();
+  pause_length_ = pauses_.update_forecast(now).recurring_length;
   interior_gaps_.finish_second();
   absl::erase_if(reporters_, [&](const auto& entry) { return now - entry.second.last_report_time > reporter_timeout; });
   hotspot_finder_.finish_second();
@@ -121,8 +121,7 @@ std::uint8_t StallAggregator::get_radio_gap_ms(TimePoint now) const {
 }
 
 bool StallAggregator::handle_digest(TimePoint now, StallDigest digest) {
-  const SiteStalls stalls{pauses_.get_profile(), digest.boundary_gaps, get_radio_gap_ms(now),
-                          digest.suspected_boundary_gaps};
+  const SiteStalls stalls{{}, digest.boundary_gaps, get_radio_gap_ms(now), digest.suspected_boundary_gaps};
   std::vector<Hotspot> hotspots = hotspot_finder_.get_hotspots();
   if ((stalls == stalls_ && hotspots == hotspots_) ||
       (sum_gaps(stalls, hotspots) <= sum_gaps(stalls_, hotspots_) && now - change_time_ < relaxation_interval)) {

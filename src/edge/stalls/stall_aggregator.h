@@ -2,6 +2,7 @@
 
 #include "edge/stalls/hotspot_finder.h"
 #include "protocol/commands.h"
+#include "protocol/gap_history.h"
 
 namespace twinrender {
 
@@ -20,6 +21,8 @@ class StallAggregator {
   /// Returns true if get_stalls() or get_hotspots() has changed.
   bool handle_digest(TimePoint now, StallDigest digest);
 
+  /// See StreamStatus::pause_ms.
+  [[nodiscard]] Duration get_pause_length() const { return pause_length_; }
   [[nodiscard]] const SiteStalls& get_stalls() const { return stalls_; }
   [[nodiscard]] const std::vector<Hotspot>& get_hotspots() const { return hotspots_; }
 
@@ -35,7 +38,8 @@ class StallAggregator {
   GapSample boundary_sample_;
   GapSample interior_sample_;
   GapStatistics interior_gaps_;
-  GapStatistics pauses_;
+  GapHistory pauses_;
+  Duration pause_length_{};
   HotspotFinder hotspot_finder_;
 
   SiteStalls stalls_;

@@ -1,4 +1,4 @@
-#include "client/playout/gap_history.h"
+#include "protocol/gap_history.h"
 
 #include <functional>
 
