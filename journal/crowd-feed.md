@@ -117,3 +117,21 @@ rechecking tiles 2.6, reading avatars 3, collecting views 3.8, and `write_change
 Not built: edits per tile, which all views could share. Half of the moves cross a tile, so each view would still need its own insertions, and the edge would have to track its tiles.
 
 With 12 edges that each saw a million entities, their subscriptions outlasted the election timeout. A tick's subscriptions are therefore also limited by the entities that they load.
+
+## Following the changes only, on several threads
+
+The passes above are gone. An avatar marks its tiles when it moves, when one of the cells that bound its view loses an entity and too few remain, or once per retention period. Each view lists the avatars that
+depend on it, and a cell is written only if its entities or marks have changed. The search for an avatar's disc starts at its previous size, which takes two steps instead of about eight, with the same result.
+
+A crowded cell is now read only when a disc reaches it. At 0.125 entities per m² that is 1 to 4 of a session's 25 cells, and reading all 25 was the 500 ms in a burst of joins.
+
+| One of 12 feed nodes at 250,000 / 25,000 / 10 million, one thread | Feed per tick | Bytes per tick | 372 subscriptions |
+| --- | --- | --- | --- |
+| Before | 26.8 ms | 616 kB | 1,142 ms |
+| After | 13.0 ms | 617 kB | 645 ms |
+
+These are CPU times of `feed_benchmark`, single runs at load averages of 25 and 60. The parts were not measured separately.
+
+The edges are also divided among independent builders, one per thread of the pool. Dividing the work by cell would encode each cell once, but leaves the avatars' 25 acquisitions and releases serial, and needs each
+update joined from pieces. A builder instead reads all of a tick's changes, and loads its own copy of the cells that it shares with another. To limit that, a builder gets at least 8 edges before the next is used,
+and up to 4 edges of a site stay together.

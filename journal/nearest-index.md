@@ -47,4 +47,8 @@ A cell that was loaded empty first stayed stale, because the sharded update took
 ## Limits
 
 Entities on one north-south line are examined like an unsorted cell. Entities at one position are skipped as a run. A loaded cell is kept until it
-empties. A range that covers more cells than the world has entities reads all entities.
+empties.
+
+Beyond the 5x5 cells around a query, rings of cells cost the square of the distance, and ended in a scan of all entities. A tree of 64-bit occupancy masks, with 8x8 children per node, now gives the
+cells that are not empty in order of distance. It changes only when a cell gets its first entity or loses its last. Its bound is loose by one cell, so a query far from a straight border of the world reads the cells along that border that are
+within one cell of the result's distance. `EntityStore.find_nearest_of_a_huge_range_skips_empty_space` counts the examined entities.

@@ -8,7 +8,6 @@
 #include "daemon/keys.h"
 #include "daemon/own_address.h"
 #include "logic/backend/backend_server.h"
-#include "protocol/nearest_sites.h"
 #include "runtime/system_random.h"
 
 namespace twinrender {
@@ -24,9 +23,6 @@ constexpr std::size_t thread_count = 48;
 constexpr std::size_t poll_count_max = thread_count / 3;
 constexpr Duration stop_check_interval = 100ms;
 constexpr Duration site_list_lifetime = 1s;
-/// A client learns the others from the first edge that it joins.
-constexpr std::size_t nearby_site_count = 8;
-constexpr std::size_t servers_per_site_max = 8;
 
 TlsContext load_tls_context(const ClusterConfig& cluster) {
   TlsContext context(get_tls_files(cluster.keys_directory, logic_role));
@@ -43,24 +39,6 @@ void set_conflict(Response& response, const char* error, const std::string& mess
                   ordered_json body = ordered_json::object()) {
   body.update({{"error", error}, {"message", message}});
   set_json_reply(response, 409, body);
-}
-
-ordered_json list_nearby_sites(const SiteList& servers, GeoPosition position, SessionId session_id) {
-  ordered_json sites = ordered_json::array();
-  for (const NearbySite& site : find_nearest_sites(servers, Projection(position), {}, nearby_site_count)) {
-    std::vector<const SiteDescriptor*> siblings;
-    for (const SiteDescriptor& server : servers) {
-      if (server.position == servers[site.index].position) {
-        siblings.push_back(&server);
-      }
-    }
-    // The joins of a large site spread over all its servers.
-    for (std::size_t index = 0; index < std::min(siblings.size(), servers_per_site_max); ++index) {
-      const SiteDescriptor& server = *siblings[(session_id.get_value() + index) % siblings.size()];
-      sites.push_back(format_site(server, server.address));
-    }
-  }
-  return sites;
 }
 
 }  // namespace
@@ -199,7 +177,7 @@ void BackendService::issue_client_settings(const CredentialsRequest& request, Re
   } catch (const InputError& error) {
     throw std::runtime_error(fmt::format("the node cannot issue credentials: {}", error.what()));
   }
-  settings["sites"] = list_nearby_sites(*fetch_sites(), request.position, session_id);
+  settings["sites"] = format_nearby_sites(*fetch_sites(), request.position, session_id.get_value());
   if (settings["sites"].empty()) {
     throw std::runtime_error("the node has not caught up, or no edge runs");
   }

@@ -17,6 +17,10 @@ CommonVideoSettings get_common_video_settings(const ClusterConfig& config, const
 /// Returns the part of a client's settings that precedes its sites. Throws like get_common_video_settings().
 [[nodiscard]] nlohmann::ordered_json format_video_settings(const ClusterConfig& config, const Game& game);
 [[nodiscard]] nlohmann::ordered_json format_site(const SiteDescriptor& site, const Address& address);
+/// Lists up to 8 servers of each of the 8 sites nearest to position. A site's servers start at first_server_index,
+/// modulo their number.
+[[nodiscard]] nlohmann::ordered_json format_nearby_sites(const SiteList& servers, GeoPosition position,
+                                                         std::uint64_t first_server_index);
 /// A browser needs the fingerprint of the edges' certificate for each token key.
 [[nodiscard]] nlohmann::ordered_json format_certificate_fingerprints(std::span<const TokenKey> keys);
 

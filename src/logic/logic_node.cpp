@@ -70,6 +70,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   friend class LogicNode;
 
   void apply_entry(TimePoint now, ByteView encoding) override {
+    const TimePoint commit_time = std::exchange(commit_time_, never);
     pacer_.record_entry(now, encoding.size());
     const TimePoint start_time = settings_.read_processing_clock();
     const ApplyStatistics& inputs = state_.get_input_applier().get_statistics();
@@ -95,11 +96,12 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     backends_.add_results(*events);
     const std::optional<TimePoint> seal_time = sequencer_ ? sequencer_->retire_entry(state_.get_tick()) : std::nullopt;
     if (seal_time && commit_latencies_.size() < commit_latency_count_max) {
-      commit_latencies_.push_back(now - *seal_time);
+      commit_latencies_.push_back(commit_time - *seal_time);
     }
   }
 
   void prepare_entry(ByteView encoding) override {
+    commit_time_ = never;
     const TimePoint start_time = settings_.read_processing_clock();
     replica_.prepare_entry(encoding);
     preparation_time_ = settings_.read_processing_clock() - start_time;
@@ -109,7 +111,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     }
   }
 
-  [[nodiscard]] bool is_preparing_entry() const override {
+  [[nodiscard]] bool should_postpone_entry(TimePoint now) override {
+    commit_time_ = std::min(commit_time_, now);
     return settings_.report_speculation_end && state_.get_input_applier().is_speculating();
   }
 
@@ -597,7 +600,9 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   TimePoint now_;
   Replica replica_;
   Duration total_apply_time_{};
-  Duration preparation_time_{};  ///< Of the next entry.
+  /// Of the next entry.
+  Duration preparation_time_{};
+  TimePoint commit_time_ = never;
   Duration other_apply_time_{};  ///< See SealSample.
   const LogicState& state_ = replica_.get_state();
   ClusterId cluster_id_ = 0;

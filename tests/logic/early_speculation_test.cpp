@@ -55,7 +55,8 @@ class EarlySpeculation : public testing::Test, protected ThreadedBuild, protecte
     // Measures the rules.
     EXPECT_TRUE(try_commit_tap(1));
   }
-  ~EarlySpeculation() override { unblock_rules(); }
+
+  void TearDown() override { unblock_rules(); }
 
   void submit_blocking_tap() {
     blocking_game.is_blocked = true;
@@ -88,6 +89,7 @@ TEST_F(EarlySpeculation, a_leader_seals_and_commits_while_its_rules_run) {
   ASSERT_EQ(find_leader(), 0U);
   submit_blocking_tap();
   run_for(300ms);
+  std::ignore = get_node(0).take_commit_latencies();
   EXPECT_EQ(find_leader(), 0U);
   EXPECT_EQ(get_node(0).get_statistics().applied_input_count, 1U);
   EXPECT_EQ(get_node(1).get_statistics().applied_input_count, 2U);
@@ -95,6 +97,7 @@ TEST_F(EarlySpeculation, a_leader_seals_and_commits_while_its_rules_run) {
   unblock_rules();
   expect_same_world(2);
   EXPECT_EQ(get_node(0).get_statistics().speculated_input_count, 1U);
+  EXPECT_LT(get_node(0).take_commit_latencies().at(0), tick_period);
 }
 
 }  // namespace

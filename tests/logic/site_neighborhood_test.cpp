@@ -3,6 +3,7 @@
 #include "edge/site_update.h"
 #include "logic/feed/update_builder.h"
 #include "protocol/seeded_random.h"
+#include "support/known_issue.h"
 #include "support/logic_script.h"
 #include "world/site_table.h"
 
@@ -60,6 +61,17 @@ TEST_F(SiteNeighborhoodTest, subscription_and_changes_do_not_grow_with_the_fleet
   builder.add_tick(apply_commands({make_registration(5000, 0), RemoveSiteCommand{"server-1"}}));
   receive_update(1, sites);
   EXPECT_EQ(sites, previous_sites);
+}
+
+TEST_F(SiteNeighborhoodTest, known_issue_the_site_list_of_a_client_does_not_grow_with_an_event) {
+  const auto count_pages = [](std::size_t servers_per_site) {
+    SiteList servers;
+    for (std::size_t index = 0; index < 4 * servers_per_site; ++index) {
+      servers.push_back(make_registration(index, index % 4).site);
+    }
+    return encode_client_pages(origin, servers).size();
+  };
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(count_pages(125), count_pages(32)));
 }
 
 TEST_F(SiteNeighborhoodTest, clients_get_the_same_list_as_from_the_whole_directory) {

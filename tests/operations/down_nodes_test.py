@@ -62,6 +62,17 @@ class DownNodesTest(ProcessFixture):
         self.run_command("keys", "reload")
         self.assertEqual(self.list_load_independent_conditions("b"), [])
 
+    def test_client_settings_list_only_the_sites_near_a_position(self) -> None:
+        self.write_config([1])
+        with open(self.config_path, "a") as file:
+            for index in range(20):
+                file.write(f'\n[[edge]]\nsite_id = "far-{index}"\nlatitude = {index}\nlongitude = 100\n'
+                           f'address = "{self.host}:{12200 + index}"\nadmin_address = "{self.host}:{12300 + index}"\n')
+        sites = json.loads(self.run_command("client-settings", "--latitude=-1", "--longitude=100"))["sites"]
+        self.assertEqual([site["id"] for site in sites], [f"far-{index}" for index in range(8)])
+        self.assertIn("--latitude=91", self.run_command("client-settings", "--latitude=91", "--longitude=0",
+                                                        expected_statuses=(2,)))
+
     def test_client_settings_omit_an_edge_whose_name_does_not_resolve(self) -> None:
         self.write_config([1])
         # The resolver refuses an empty label without a query.

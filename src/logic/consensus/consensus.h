@@ -42,8 +42,9 @@ class ReplicatedStateMachine {
   virtual void apply_entry(TimePoint now, ByteView entry) = 0;
   /// Announces the entry that will be applied next if it commits. Another may replace it.
   virtual void prepare_entry(ByteView /*entry*/) {}
-  /// While it is true, the next entry waits. Consensus::handle_timeout() must follow when it becomes false.
-  [[nodiscard]] virtual bool is_preparing_entry() const { return false; }
+  /// Reports that the next entry has committed, and returns whether it must wait for the end of its preparation.
+  /// Consensus::handle_timeout() must then follow at that end.
+  [[nodiscard]] virtual bool should_postpone_entry(TimePoint /*now*/) { return false; }
   /// Takes the entry with which `recover` has continued the log of predecessor_id.
   virtual void apply_recovery(ClusterId /*predecessor_id*/) {}
   /// Appends the next part of a snapshot, and returns true after the last. Entries are applied between the parts, and

@@ -39,10 +39,10 @@ void EntryApplier::apply_entries(TimePoint now) {
     return;
   }
   bool is_waiting = false;
-  for (std::size_t size = 0; !is_halted_ && size < applied_size_limit;) {
+  for (std::size_t size = 0; !is_halted_ && applied_position_.index < last_index && size < applied_size_limit;) {
     prepare_next_entry();
-    is_waiting = state_machine_.is_preparing_entry();
-    if (is_waiting || applied_position_.index >= last_index) {
+    is_waiting = state_machine_.should_postpone_entry(now);
+    if (is_waiting) {
       break;
     }
     applied_position_ = log.get_position(applied_position_.index + 1);

@@ -65,7 +65,9 @@ void OccupancyTree::insert_cell(CellKey key) {
 void OccupancyTree::erase_cell(CellKey key) {
   for (Block block = Block::from_cell(key); block.level < root_level; block = block.get_parent()) {
     const std::uint64_t parent_id = block.get_parent().get_node_id();
-    if ((nodes_.find(parent_id)->child_mask &= ~block.get_child_bit()) != 0) {
+    Node& parent = *nodes_.find(parent_id);
+    parent.child_mask &= ~block.get_child_bit();
+    if (parent.child_mask != 0) {
       return;
     }
     nodes_.erase(parent_id);
