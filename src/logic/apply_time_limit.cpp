@@ -32,12 +32,13 @@ void ApplyTimeLimit::add_sample(const SealSample& sample) {
   input_time_ = sample.input_time;
   const Duration delay = std::max(sample.get_member_delay(), sample.confirmation_delay);
   base_delay_ = std::min(delay, base_delay_ + base_delay_increase);
+  const bool is_late = sample.seal_delay >= tick_period / 2 || delay > base_delay_ + excess_delay_max;
+  late_tick_count_ = is_late ? late_tick_count_ + 1 : 0;
   // A delay while few inputs wait has another cause.
   if (sample.queued_input_count < get_input_count_max() / 2) {
     tick_ratio_ *= unused_ratio_increase;
   } else {
-    const bool is_late = sample.seal_delay >= tick_period / 2 || delay > base_delay_ + excess_delay_max;
-    tick_ratio_ *= is_late ? ratio_decrease : ratio_increase;
+    tick_ratio_ *= late_tick_count_ > sample.get_tolerated_tick_count(0) ? ratio_decrease : ratio_increase;
   }
   tick_ratio_ =
       std::clamp(tick_ratio_, delay > base_delay_ + backlog_delay_min ? backlog_tick_ratio_min : late_tick_ratio_min,

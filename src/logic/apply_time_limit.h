@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "protocol/time.h"
+#include "protocol/tick_clock.h"
 
 namespace twinrender {
 
@@ -25,6 +25,7 @@ class ApplyTimeLimit {
   std::optional<Duration> input_time_;
   /// Follows the least delay of the members, which their distance causes.
   Duration base_delay_{};
+  TickCount late_tick_count_ = 0;  ///< Consecutive ones.
 };
 
 }  // namespace twinrender

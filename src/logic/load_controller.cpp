@@ -19,6 +19,8 @@ constexpr double counted_node_share = 0.75;
 constexpr Duration ordinary_feed_delay = 2 * tick_period;
 /// A short stall of a thread or a disk is no congestion: a delay must last, and skipped ticks must recur.
 constexpr TickCount delayed_tick_count_max = 3;
+/// Rules on several threads wait for every stall of any of their cores, and then catch up. They do not block Raft.
+constexpr TickCount early_delayed_tick_count_max = ticks_per_second / 2;
 constexpr double skip_rate_max = 0.12;
 constexpr double skip_rate_tick_count = 20;
 /// Factors per tick.
@@ -62,6 +64,10 @@ Duration compute_feed_delay(std::span<const TickCount> lags) {
 }
 
 }  // namespace
+
+TickCount SealSample::get_tolerated_tick_count(TickCount blocking_tick_count) const {
+  return are_inputs_early ? early_delayed_tick_count_max : blocking_tick_count;
+}
 
 Duration SealSample::get_member_delay() const {
   return std::max(commit_delay, compute_feed_delay(feed_lags));
@@ -115,7 +121,8 @@ void LoadController::update_size_limit(const SealSample& sample) {
   skip_rate_ += ((has_skipped_tick ? 1 : 0) - skip_rate_) / skip_rate_tick_count;
   ++ticks_since_congestion_;
   const auto queued_size = static_cast<double>(sample.queued_size);
-  if (delayed_tick_count_ > delayed_tick_count_max || (has_skipped_tick && skip_rate_ > skip_rate_max)) {
+  if (delayed_tick_count_ > sample.get_tolerated_tick_count(delayed_tick_count_max) ||
+      (has_skipped_tick && skip_rate_ > skip_rate_max)) {
     decrease_size_limit(delay);
   } else if (queued_size > size_limit_ / 2 && sample.seal_delay < timely_seal_delay) {
     // The limit stays at two to three times the size that has been seen to commit, so a burst cannot stall the tier.

@@ -22,6 +22,9 @@ struct SealSample {
   bool are_inputs_early = false;                    ///< See InputApplier::was_entry_early().
   Duration confirmation_delay{};  ///< By how much a quorum of the voters trails the leader in applying entries.
 
+  /// Returns for how many ticks a delay must last before it counts as an overload. That is
+  /// blocking_tick_count unless the inputs are early.
+  [[nodiscard]] TickCount get_tolerated_tick_count(TickCount blocking_tick_count) const;
   /// Returns commit_delay, or by how much most feed nodes exceed their ordinary lag if that is more.
   [[nodiscard]] Duration get_member_delay() const;
 };

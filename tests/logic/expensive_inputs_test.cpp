@@ -39,6 +39,25 @@ TEST(ExpensiveInputs, a_leader_that_is_always_late_still_gives_inputs_a_third_of
   EXPECT_GT(10us * controller.get_input_count_max(), tick_period / 3);
 }
 
+TEST(ExpensiveInputs, early_inputs_are_limited_by_a_lasting_delay_but_not_by_stalls) {
+  const auto get_limits = [](int delayed_tick_count) {
+    LoadController controller(LogicSettings{}.entry_size_limit_min, {.entry_size = 300'000});
+    for (int entry_index = 0; entry_index < 1000; ++entry_index) {
+      controller.add_sample({.commit_delay = entry_index % 100 >= 100 - delayed_tick_count ? 100ms : 17ms,
+                             .queued_size = 220'000,
+                             .queued_input_count = 10'000,
+                             .queued_input_size = 220'000,
+                             .input_time = 2us,
+                             .are_inputs_early = true});
+    }
+    return std::pair(2us * controller.get_input_count_max(), controller.get_limits().entry_size);
+  };
+  EXPECT_GT(get_limits(20).first, tick_period * 9 / 10);
+  EXPECT_GT(get_limits(20).second, 220'000U);
+  EXPECT_LT(get_limits(80).first, tick_period / 2);
+  EXPECT_LT(get_limits(80).second, 220'000U);
+}
+
 /// The first session also starts a timer that runs in every tick.
 class ExpensiveGame final : public MarkerGame {
  public:
