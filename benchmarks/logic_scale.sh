@@ -35,7 +35,8 @@ case $case_name in
     ;;
   city | festival)
     options+=([--voters]=6 [--rule-cost-us]=10 [--find-nearest]=tick-start [--entities]=10000000)
-    options+=([--players-per-server]=50)
+    # A sudden load doubles the size limit only every 20 s once the leader sends 165 Mbit/s.
+    options+=([--players-per-server]=50 [--warm-up]=45)
     if [[ $case_name == city ]]; then
       options+=([--load]=2.5 [--crowd]=15000)
     else
@@ -87,7 +88,9 @@ fi
 
 jq --compact-output "{sessions, entities, edges, rule_cost_us, find_nearest, offered_handovers_per_s,
   offered_joins_per_s, offered_inputs_per_s, applied_inputs_per_s,
-  deferred_share, updates_per_edge_per_s, elections, seal_to_arrival_ms, commit_latency_ms, has_driver_kept_up,
-  nodes: [.nodes[] | [.role, .cpu_cores, .input_apply_ms_per_tick]], stolen_percent_by_host, has_passed: ($verdict)}" \
+  deferred_share, updates_per_edge_per_s, elections, entry_size_limit, feed_node_changes,
+  seal_to_arrival_ms, commit_latency_ms, has_driver_kept_up,
+  nodes: [.nodes[] | [.role, .cpu_cores, .input_apply_ms_per_tick, .lag_ticks, .edges]], stolen_percent_by_host,
+  has_passed: ($verdict)}" \
   <<<"$report"
 jq --exit-status "$verdict" <<<"$report" >/dev/null

@@ -131,6 +131,8 @@ void add_benchmark_command(CLI::App& app, CommandContext& context) {
       ->check(CLI::Range(0, 10'000));
   command->add_option("--joins-per-s", settings->joins_per_second, "Rate of further sessions, which close after 1 s")
       ->check(CLI::Range(0, 100'000));
+  command->add_option("--warm-up", settings->warm_up_s, "Seconds at the full load before the measurement")
+      ->check(CLI::Range(0.0, 3600.0));
   command->add_option("--duration", settings->duration_s, "Measured seconds")->check(CLI::Range(1.0, 3600.0));
   command->add_option("--voters", settings->voter_count, "Number of voters")->check(CLI::IsMember({1, 3, 4, 5, 6, 7}));
   command->add_option("--learners", settings->learner_count, "Number of learners, which then feed all edges")

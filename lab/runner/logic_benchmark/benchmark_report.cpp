@@ -66,6 +66,7 @@ ReportJson format_node_result(const LogicStatus& before, const LogicStatus& afte
   return {{"role", after.role},
           {"cpu_cores", round_decimal((after.cpu_seconds - before.cpu_seconds) / duration_s, 3)},
           {"edges", after.statistics.subscribed_edge_count},
+          {"lag_ticks", after.replica.lag_tick_count},
           {"sessions", after.statistics.session_count},
           {"entities", after.statistics.entity_count},
           {"applied_inputs_per_s", compute_rate(&LogicStatistics::applied_input_count)},
@@ -91,6 +92,7 @@ ReportJson format_driver_result(const DriverStatistics& statistics, double durat
           {"feed_bytes_per_s", statistics.feed_byte_count / duration_s},
           {"snapshots", statistics.snapshot_count},
           {"lost_connections", statistics.lost_connection_count},
+          {"node_changes", statistics.node_change_count},
           {"seal_to_arrival", format_bins(statistics.seal_to_arrival)},
           {"send_delay", format_bins(statistics.send_delay)}};
 }
@@ -137,6 +139,7 @@ ReportJson create_benchmark_report(std::span<const ReportJson> host_results) {
        {"updates_per_edge_per_s", round_decimal(update_rate / report.at("edges").get<double>(), 1)},
        {"repeated_feed_snapshots", std::llround(sums["snapshots"])},
        {"lost_connections", std::llround(sums["lost_connections"])},
+       {"feed_node_changes", std::llround(sums["node_changes"])},
        {"has_logic_tier_kept_up", update_rate > 0 &&
                                       leader.at("applied_inputs_per_s") >= applied_share_min * offered_rate &&
                                       get_percentile(histograms["seal_to_arrival"], 99) <= arrival_time_max},

@@ -29,7 +29,6 @@ constexpr std::size_t players_per_thread = 100'000;
 constexpr Duration poll_interval = 100ms;
 constexpr double startup_timeout_s = 120;
 constexpr Duration status_timeout = 10s;
-constexpr double warmup_s = 3;
 /// Separate hosts follow the wall clock: they allow this long for the joins, and for the others to end.
 constexpr double join_s = 7;
 constexpr double join_s_per_player = 5e-5;
@@ -134,7 +133,7 @@ class LogicBenchmark {
     settings_.hosts.empty() ? join_when_ready() : join_on_schedule();
     // The warm-up is the first burst of inputs, so its elections count.
     const Sample initial = take_sample();
-    run_phase(BenchmarkPhase::warm_up, warmup_s);
+    run_phase(BenchmarkPhase::warm_up, settings_.warm_up_s);
     const Sample first = take_sample();
     run_phase(BenchmarkPhase::measure, settings_.duration_s);
     phase_ = BenchmarkPhase::finish;

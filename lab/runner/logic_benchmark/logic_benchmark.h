@@ -17,6 +17,7 @@ struct LogicBenchmarkSettings {
   std::size_t site_count = 0;
   /// See CitySize.
   std::size_t joins_per_second = 0;
+  double warm_up_s = 3;
   double duration_s = 30;
   std::size_t voter_count = 6;
   std::size_t learner_count = 0;

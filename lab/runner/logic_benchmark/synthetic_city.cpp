@@ -179,6 +179,13 @@ void SyntheticCity::handle_update(std::uint64_t edge_index, const FeedUpdate& up
       ++edge.players[entry->second].fed_sequence;
     }
   });
+  // The edge has missed the departures that precede a snapshot.
+  for (const Player& player : update.is_snapshot ? edge.players : std::vector<Player>{}) {
+    if (player.is_leaving &&
+        std::ranges::count(update.sessions, player.session_id, &SessionSnapshot::session_id) == 0) {
+      handle_session(edge, {player.session_id});
+    }
+  }
   for (const SessionSnapshot& session : update.sessions) {
     if (player_indexes_.contains(session.session_id)) {
       handle_session(edge, session);

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <ranges>
+
 #include "daemon/keys.h"
 #include "protocol/seeded_random.h"
 
@@ -14,6 +16,10 @@ constexpr TickCount ping_interval = ticks_per_second / 4;
 constexpr TickCount acknowledgement_interval = 3;
 /// From a tick's first batch to its seal. The second follows half a tick later.
 constexpr Duration command_lead_time = 3 * tick_period / 4;
+/// As for a real edge, which however takes ticks from a standby after 40 ms.
+constexpr TickCount node_lag_max = ticks_per_second / 4;
+/// For the handshake and the snapshot.
+constexpr Duration connection_time_min = 2s;
 
 }  // namespace
 
@@ -24,6 +30,7 @@ void DriverStatistics::merge(const DriverStatistics& other) {
   feed_byte_count += other.feed_byte_count;
   snapshot_count += other.snapshot_count;
   lost_connection_count += other.lost_connection_count;
+  node_change_count += other.node_change_count;
   seal_to_arrival.merge(other.seal_to_arrival);
   send_delay.merge(other.send_delay);
 }
@@ -37,7 +44,27 @@ SyntheticEdges::SyntheticEdges(const ClusterConfig& cluster, const GameProfile& 
       local_node_(get_tls_files(cluster.keys_directory, edge_role), 0, cluster.name) {}
 
 void SyntheticEdges::add_edge(std::uint64_t edge_index, const LogicConfig& feed_node) {
-  Edge& edge = edges_.emplace_back(Edge{.index = edge_index});
+  connect_edge(edges_.emplace_back(Edge{.index = edge_index}), feed_node);
+}
+
+void SyntheticEdges::leave_lagging_node(Edge& edge) {
+  std::vector<const LogicConfig*> nodes;
+  for (const auto& [node, tick] : std::views::values(node_ticks_)) {
+    if (node != edge.node && tick > edge.tick + node_lag_max) {
+      nodes.push_back(node);
+    }
+  }
+  if (edge.tick != 0 && !nodes.empty() && Clock::now() > edge.connection_time + connection_time_min) {
+    statistics_.node_change_count += phase_ == BenchmarkPhase::measure ? 1 : 0;
+    edge.dialer->stop();
+    connect_edge(edge, *nodes[SeededRandom(edge.index, edge.tick)() % nodes.size()]);
+  }
+}
+
+void SyntheticEdges::connect_edge(Edge& edge, const LogicConfig& feed_node) {
+  edge.node = &feed_node;
+  ++edge.subscription_id;
+  edge.connection_time = Clock::now();
   edge.dialer = std::make_shared<Dialer>(
       local_node_, feed_node.id, feed_node.address,
       Dialer::Callbacks{
@@ -65,6 +92,7 @@ DriverStatistics SyntheticEdges::drive_edges(const std::stop_token& stop_token) 
     }
     local_node_.io_context.run_until(send_time);
     for (Edge& edge : edges_) {
+      leave_lagging_node(edge);
       send_first_batch(edge, phase < BenchmarkPhase::warm_up ? tick : tick - startup_tick_count, phase);
       if (phase == BenchmarkPhase::measure) {
         statistics_.send_delay.add((Clock::now() - send_time) / benchmark_time_unit);
@@ -109,7 +137,7 @@ void SyntheticEdges::send_first_batch(Edge& edge, Tick tick, BenchmarkPhase phas
 void SyntheticEdges::send_request(const Edge& edge, ByteView commands, bool should_ping) const {
   FeedRequest request{.view_range_cm = view_range_cm_,
                       .boot_id = edge.index,
-                      .subscription_id = 1,
+                      .subscription_id = edge.subscription_id,
                       .received_update_count = edge.received_update_count,
                       .commands = commands,
                       .visible_entity_count_max = visible_entity_count_max_};
@@ -138,12 +166,19 @@ void SyntheticEdges::handle_message(Edge& edge, ByteView message) {
   const auto& update = std::get<FeedUpdate>(*response);
   ++edge.received_update_count;
   edge.deferred_share = update.deferred_share;
+  const Tick previous_tick = std::exchange(edge.tick, update.tick);
+  auto& [node, node_tick] = node_ticks_[edge.node->id];
+  node = edge.node;
+  node_tick = std::max(node_tick, update.tick);
   if (phase_ == BenchmarkPhase::measure && clock_.get_epoch() != 0) {
     ++statistics_.update_count;
     statistics_.deferred_share_sum += update.deferred_share / deferred_share_scale;
     statistics_.feed_byte_count += message.size();
     statistics_.snapshot_count += update.is_snapshot ? 1 : 0;
-    statistics_.seal_to_arrival.add((now - clock_.get_seal_time(update.tick)) / benchmark_time_unit);
+    for (Tick tick = update.is_snapshot && previous_tick != 0 ? previous_tick + 1 : update.tick; tick <= update.tick;
+         ++tick) {
+      statistics_.seal_to_arrival.add((now - clock_.get_seal_time(tick)) / benchmark_time_unit);
+    }
   }
   city_.handle_update(edge.index, update);
 }

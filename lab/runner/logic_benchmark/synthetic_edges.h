@@ -26,6 +26,8 @@ struct DriverStatistics {
   /// A node sends an edge another snapshot after the edge has fallen behind.
   std::uint64_t snapshot_count = 0;
   std::uint64_t lost_connection_count = 0;
+  std::uint64_t node_change_count = 0;
+  /// A tick that an edge skips counts with the arrival of its next snapshot.
   Histogram seal_to_arrival;
   /// From the scheduled time of an edge's command batch to its sending.
   Histogram send_delay;
@@ -35,12 +37,13 @@ struct DriverStatistics {
 
 /// Edges that share a thread. Like a real edge, each has a TLS connection to its feed node, sends up to two command
 /// batches per tick, renews its lease, pings, and decodes and acknowledges updates. It tracks only its sessions'
-/// sequences, and has no standby.
+/// sequences. It has no standby: once its node is 250 ms behind another, it connects to that one and stays there.
 class SyntheticEdges {
  public:
   SyntheticEdges(const ClusterConfig& cluster, const GameProfile& profile, SyntheticCity& city,
                  const std::atomic<BenchmarkPhase>& phase);
 
+  /// feed_node must outlive this object.
   void add_edge(std::uint64_t edge_index, const LogicConfig& feed_node);
   /// Returns once stop_token is set.
   DriverStatistics drive_edges(const std::stop_token& stop_token);
@@ -48,12 +51,18 @@ class SyntheticEdges {
  private:
   struct Edge {
     std::uint64_t index = 0;
+    const LogicConfig* node = nullptr;
     std::shared_ptr<Dialer> dialer;
+    SubscriptionId subscription_id = 0;
+    Tick tick = 0;  ///< Of the last update.
+    TimePoint connection_time;
     std::uint64_t received_update_count = 0;
     DeferredShare deferred_share = 0;
     Bytes second_batch;  ///< Of the current tick.
   };
 
+  void connect_edge(Edge& edge, const LogicConfig& feed_node);
+  void leave_lagging_node(Edge& edge);
   void send_first_batch(Edge& edge, Tick tick, BenchmarkPhase phase);
   void send_request(const Edge& edge, ByteView commands, bool should_ping) const;
   void handle_message(Edge& edge, ByteView message);
@@ -64,6 +73,8 @@ class SyntheticEdges {
   const std::atomic<BenchmarkPhase>& phase_;
   LocalNode local_node_;
   std::deque<Edge> edges_;
+  /// The last tick that each feed node has sent to any of the edges.
+  std::map<NodeId, std::pair<const LogicConfig*, Tick>> node_ticks_;
   TickClock clock_;
   Duration round_trip_min_ = Duration::max();
   DriverStatistics statistics_;
