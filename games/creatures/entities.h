@@ -41,9 +41,13 @@ inline constexpr std::int32_t coordinate_max_cm = 1'000'000'000;
 /// An entity that gets no move input stops after this many ticks.
 inline constexpr api::Tick extrapolation_tick_count_max = 2 * ticks_per_second;
 
+inline int count_extrapolated_ticks(const Entity& entity, api::Tick tick) {
+  return std::min(tick - std::min(tick, entity.position_tick), extrapolation_tick_count_max);
+}
+
 inline WorldPosition extrapolate_position(const Entity& entity, api::Tick tick) {
   constexpr int tick_rate = ticks_per_second;
-  const int elapsed = std::min(tick - std::min(tick, entity.position_tick), extrapolation_tick_count_max);
+  const int elapsed = count_extrapolated_ticks(entity, tick);
   return {entity.position.east_cm + entity.velocity.east_cm_per_s * elapsed / tick_rate,
           entity.position.north_cm + entity.velocity.north_cm_per_s * elapsed / tick_rate};
 }

@@ -1,17 +1,18 @@
 #include "creatures/projection.h"
 
+#include <bit>
 #include <cstdlib>
 
 #include "creatures/entities.h"
 #include "creatures/integer_math.h"
 #include "creatures/raster.h"
+#include "creatures/view_wedge.h"
 
 namespace twinrender::creatures {
 namespace {
 
 /// Added to every distance, so that a player at the same position is sprite_height_max tall.
 constexpr int distance_offset_cm = 800;
-constexpr int distance_max_cm = 30'000;
 constexpr int sprite_size_min = 3;
 constexpr int slope_step_count = 256;
 
@@ -47,33 +48,6 @@ PolarPosition convert_to_polar(int east, int north) {
           major * entry.secant / unit_length};
 }
 
-/// An entity with its offset from the eye, in cm.
-struct Candidate {
-  const Entity* entity;
-  int east;
-  int north;
-};
-using Candidates = std::array<Candidate, visible_entity_count_max>;
-
-/// Returns the entities in a wedge slightly wider than the view. The loop has no data-dependent branch: a misprediction
-/// would cost more than an entity does, and would keep the entities' cache misses from overlapping.
-std::span<const Candidate> select_candidates(const Scene& scene, WorldPosition eye, Candidates& storage) {
-  const std::int64_t sine = compute_sine(scene.pose.yaw);
-  const std::int64_t cosine = compute_cosine(scene.pose.yaw);
-  std::size_t count = 0;
-  for (const Entity* entity : scene.entities.first(std::min(scene.entities.size(), storage.size()))) {
-    const WorldPosition position = extrapolate_position(*entity, scene.tick);
-    const int east = position.east_cm - eye.east_cm;
-    const int north = position.north_cm - eye.north_cm;
-    const std::int64_t ahead = east * sine + north * cosine;
-    const std::int64_t aside = std::abs(east * cosine - north * sine);
-    storage[count] = {entity, east, north};
-    count += static_cast<int>(3 * aside <= 4 * ahead) & static_cast<int>(ahead <= distance_max_cm * unit_length) &
-             static_cast<int>(entity->kind != captured_creature_kind);
-  }
-  return {storage.data(), count};
-}
-
 Sprite create_sprite(const Entity& entity, Tick tick, const Camera& camera, int center_offset, int distance_cm) {
   const std::uint32_t random = hash_integer(entity.id);
   const int depth = ground_scale / (distance_cm + distance_offset_cm);
@@ -98,13 +72,15 @@ WorldPosition get_eye_position(const Scene& scene) {
 
 std::span<const Sprite> project_entities(const Scene& scene, EntitySprites& storage) {
   const Camera camera(scene.pose);
-  Candidates candidates;
+  ViewWedge wedge;
+  select_view_wedge(scene, get_eye_position(scene), wedge);
   EntitySprites unsorted;
   std::size_t count = 0;
-  for (const Candidate& candidate : select_candidates(scene, get_eye_position(scene), candidates)) {
-    const PolarPosition polar = convert_to_polar(candidate.east, candidate.north);
+  for (std::uint64_t mask = wedge.entity_mask; mask != 0; mask &= mask - 1) {
+    const int index = std::countr_zero(mask);
+    const PolarPosition polar = convert_to_polar(wedge.east_cm[index], wedge.north_cm[index]);
     const int center_offset = wrap_columns(polar.column - camera.left - frame_width / 2);
-    unsorted[count] = create_sprite(*candidate.entity, scene.tick, camera, center_offset, polar.distance_cm);
+    unsorted[count] = create_sprite(*scene.entities[index], scene.tick, camera, center_offset, polar.distance_cm);
     count += std::abs(center_offset) < (frame_width + sprite_width_max) / 2 ? 1 : 0;
   }
   sort_sprites({unsorted.data(), count}, storage.data());
