@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "engine_process/owned_descriptor.h"
 #include "gateway/gateway.h"
 #include "gateway/relay_time_meter.h"
 #include "runtime/address_text.h"
@@ -30,29 +31,23 @@ Address get_loopback_address(const Address& address) {
 /// An epoll instance. A descriptor leaves it by being closed.
 class Poller {
  public:
-  Poller() {
-    check_result(descriptor_);
-    add_descriptor(check_result(interrupt_descriptor_), this);
-  }
+  Poller() { add_descriptor(interrupt_descriptor_.get_value(), this); }
   Poller(const Poller&) = delete;
   Poller& operator=(const Poller&) = delete;
-  ~Poller() {
-    close(interrupt_descriptor_);
-    close(descriptor_);
-  }
 
   void add_descriptor(int descriptor, void* owner) const {
     epoll_event event{EPOLLIN, {owner}};
-    check_result(epoll_ctl(descriptor_, EPOLL_CTL_ADD, descriptor, &event));
+    check_result(epoll_ctl(descriptor_.get_value(), EPOLL_CTL_ADD, descriptor, &event));
   }
 
   /// A timeout_ms of -1 is infinite.
   std::span<const epoll_event> wait_for_events(int timeout_ms) {
-    return std::span(events_).first(std::max(epoll_wait(descriptor_, events_.data(), events_.size(), timeout_ms), 0));
+    const int event_count = epoll_wait(descriptor_.get_value(), events_.data(), events_.size(), timeout_ms);
+    return std::span(events_).first(std::max(event_count, 0));
   }
 
   /// Ends this wait and every later one, with an event whose owner is the poller.
-  void interrupt_waits() const { eventfd_write(interrupt_descriptor_, 1); }
+  void interrupt_waits() const { eventfd_write(interrupt_descriptor_.get_value(), 1); }
 
  private:
   static int check_result(int result) {
@@ -62,8 +57,8 @@ class Poller {
     return result;
   }
 
-  int descriptor_ = epoll_create1(EPOLL_CLOEXEC);
-  int interrupt_descriptor_ = eventfd(0, EFD_CLOEXEC);
+  OwnedDescriptor descriptor_{check_result(epoll_create1(EPOLL_CLOEXEC))};
+  OwnedDescriptor interrupt_descriptor_{check_result(eventfd(0, EFD_CLOEXEC))};
   std::array<epoll_event, 64> events_{};
 };
 
