@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <thread>
 #include <vector>
 
@@ -30,6 +31,34 @@ TEST(Heap, only_allocations_beyond_the_reservation_fault) {
   reserve_heap(size, never);
   // Up to 8 MiB may come from a refill that is still in progress.
   EXPECT_LT(measure_fault_share(size), 0.5);
+}
+
+std::size_t read_resident_size() {
+  std::size_t page_count = 0;
+  std::ifstream("/proc/self/statm") >> page_count >> page_count;
+  return page_count * getpagesize();
+}
+
+TEST(Heap, returns_free_memory_but_keeps_its_contents_and_the_reservation) {
+  constexpr std::size_t reserved_size = 32U << 20U;
+  constexpr std::size_t block_size = 1U << 20U;
+  reserve_heap(reserved_size, never);
+  std::this_thread::sleep_for(1s);
+  const std::size_t initial_size = read_resident_size();
+  std::vector<std::vector<char>> blocks(256, std::vector<char>(block_size, 1));
+  std::vector<std::vector<char>> kept_blocks;
+  for (std::size_t index = 0; index < blocks.size(); index += 32) {
+    kept_blocks.push_back(std::move(blocks[index]));
+  }
+  ASSERT_GT(read_resident_size(), initial_size + 200 * block_size);
+  blocks.clear();
+  for (int count = 0; count < 400 && read_resident_size() > initial_size + 48 * block_size; ++count) {
+    std::this_thread::sleep_for(100ms);
+  }
+  EXPECT_LE(read_resident_size(), initial_size + 48 * block_size);
+  std::this_thread::sleep_for(1s);
+  EXPECT_GE(read_resident_size(), initial_size);
+  EXPECT_TRUE(kept_blocks == decltype(kept_blocks)(8, std::vector<char>(block_size, 1)));
 }
 
 TEST(Heap, a_background_thread_refills_the_resident_reserve) {
