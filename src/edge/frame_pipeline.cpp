@@ -39,6 +39,7 @@ void FramePipeline::prefetch_frame_state() const {
           context_.view->find_state(get_pending_tick(), schedule_.get_state_tick_max())) {
     if (const SessionView* session = state->version->find_session(record_.identity.session_id)) {
       prefetch_object(*session);
+      state->version->prefetch_avatar(*session, visibility_cache_);
     }
   }
   if (renderer_) {

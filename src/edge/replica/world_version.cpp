@@ -146,6 +146,13 @@ void WorldVersion::preload_state(std::size_t query_count) const {
   }
 }
 
+void WorldVersion::prefetch_avatar(const SessionView& session, const VisibilityCache& cache) const {
+  const auto entry = cells_.find(grid_.get_cell_key(session.avatar.position));
+  if (entry != cells_.end() && cache.avatar_index < entry->second.source.entity_count) {
+    __builtin_prefetch(&entry->second.source.entities[cache.avatar_index]);
+  }
+}
+
 std::uint64_t WorldVersion::collect_visible_entities(const SessionView& session, VisibilityCache& cache,
                                                      std::vector<const Entity*>& entities) const {
   const Entity& avatar = session.avatar;

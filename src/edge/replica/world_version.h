@@ -75,6 +75,8 @@ class WorldVersion {
 
   /// Loads the session ids and the positions into the cache, as far as query_count queries are likely to read them.
   void preload_state(std::size_t query_count) const;
+  /// Prefetches the entity that collect_visible_entities() waits for first.
+  void prefetch_avatar(const SessionView& session, const VisibilityCache& cache) const;
 
   /// Replaces entities with the nearest ones in view range, by stored position with ties broken by id, in unspecified
   /// order and without the avatar. Returns the state hash, which covers the session's inputs, its avatar, its records
