@@ -45,10 +45,12 @@ class Rollout:
         return subprocess.run([self.program, *map(str, arguments)], stdout=subprocess.PIPE, text=True,
                               check=check).stdout
 
-    def start_process(self, name: str, *arguments: object, rules: str = "") -> subprocess.Popen[bytes]:
+    def start_process(self, name: str, *arguments: object, rules: str = "",
+                      config_path: Path | None = None) -> subprocess.Popen[bytes]:
+        command = [self.program, *arguments, "--config", config_path or self.config_path]
         with open(self.directory / f"{name}.log", "ab") as log:
-            process = subprocess.Popen([str(self.program), *map(str, arguments), "--config", str(self.config_path)],
-                                       stdout=log, stderr=log, env=os.environ | {"TEST_RULES": rules})
+            process = subprocess.Popen(list(map(str, command)), stdout=log, stderr=log,
+                                       env=os.environ | {"TEST_RULES": rules})
         self.cleanup.enter_context(process)
         self.cleanup.callback(process.kill)
         return process
