@@ -48,6 +48,20 @@ void PlayerContext::add_sites(const SiteList& added_sites) {
   }
 }
 
+void PlayerContext::update_sites(const SiteList& learned_sites) {
+  if (std::ranges::all_of(learned_sites,
+                          [this](const SiteDescriptor& site) { return find_site(site.address) != nullptr; })) {
+    return;
+  }
+  add_sites(learned_sites);
+  SiteList current_sites = learned_sites;
+  std::ranges::copy_if(*sites, std::back_inserter(current_sites), [&](const SiteDescriptor& site) {
+    return std::ranges::count(learned_sites, site.position, &SiteDescriptor::position) == 0 &&
+           std::ranges::count(learned_sites, site.id, &SiteDescriptor::id) == 0;
+  });
+  sites = std::make_shared<const SiteList>(std::move(current_sites));
+}
+
 const LinkSite* PlayerContext::find_site(const Address& address) const {
   const auto entry = sites_by_address_.find(address);
   return entry == sites_by_address_.end() ? nullptr : &entry->second;

@@ -37,6 +37,9 @@ struct PlayerContext {
 
   /// Makes sites reachable that a client has learned of from its edge.
   void add_sites(const SiteList& added_sites);
+  /// The same, and if one of them is new, later joins start with those servers at their positions, as a backend's login
+  /// would tell them.
+  void update_sites(const SiteList& learned_sites);
   /// Returns null if address is no site's.
   [[nodiscard]] const LinkSite* find_site(const Address& address) const;
 

@@ -138,7 +138,7 @@ void SimulatedPlayer::poll_events() {
       options_.event_observer(*event);
     }
     if (const auto* change = std::get_if<SitesChanged>(&*event)) {
-      context_.add_sites(*change->sites);
+      context_.update_sites(*change->sites);
     }
     const auto* end = std::get_if<SessionExpired>(&*event);
     is_rolled_back |= end != nullptr && end->reason == AttemptReason::session_rolled_back;

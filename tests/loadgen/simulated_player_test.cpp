@@ -79,6 +79,14 @@ TEST_F(Player, joins_through_the_link_and_leaves_at_its_last_waypoint) {
   EXPECT_EQ(context.counters.active_player_count, 0U);
 }
 
+TEST_F(Player, later_joins_get_the_servers_that_have_replaced_the_first) {
+  const SiteDescriptor replacement{"a-1", {}, {{1}, 2}};
+  const SiteDescriptor distant{"b", {1, 1}, {{1}, 3}};
+  context.update_sites({distant});
+  context.update_sites({replacement});
+  EXPECT_THAT(*context.sites, testing::UnorderedElementsAre(replacement, distant));
+}
+
 TEST_F(Player, inputs_beyond_the_clients_queue_are_recorded_in_order) {
   scenario.duration_s = 6;
   scenario.players[0].taps = {{0, 100, 200}};
