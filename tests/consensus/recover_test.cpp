@@ -76,6 +76,12 @@ TEST(Recover, holder_starts_with_a_corrupt_incarnation_file) {
     start_nodes(cluster, ids);
     ASSERT_TRUE(cluster.wait_for_progress(ids, 3s)) << cluster.describe_nodes();
   }
+
+  // Another recovery replaces that file, while the segments of the first cluster remain.
+  stop_all_nodes(cluster);
+  ASSERT_TRUE(recover_nodes(cluster, {{holder_id}}));
+  cluster.start_node(holder_id);
+  EXPECT_TRUE(cluster.wait_for_progress({holder_id}, 3s)) << cluster.describe_nodes();
 }
 
 TEST(Recover, four_of_six_voters_lose_nothing_although_one_has_an_old_disk) {

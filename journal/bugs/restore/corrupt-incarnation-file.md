@@ -8,4 +8,7 @@
 
 **Fix.** If that file is corrupt, the identity file decides for the segments of the same node. Positions and hashes still keep foreign entries out of the log.
 
+Seed 9101867 on six voters then showed that a second `recover` wrote a valid file without those ids, after which the holder exited again. The node now
+rebuilds the list from its segments.
+
 **Test.** `consensus.Recover.holder_starts_with_a_corrupt_incarnation_file` fails without the fix.

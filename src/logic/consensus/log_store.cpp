@@ -67,9 +67,12 @@ void LogStore::load_identity_file() {
 void LogStore::load_identity(const std::string& file_name, NodeIdentity identity) {
   if (std::ranges::count(incarnation_.replaced_ids, identity.cluster_id) > 0) {
     identity = {identity.node_id, incarnation_.cluster_id};
-  } else if (identity_.cluster_id != 0 && identity.node_id == identity_.node_id &&
-             std::ranges::count(damaged_files_, incarnation_file_name) > 0) {
+  } else if (identity_.cluster_id != 0 && identity.cluster_id != identity_.cluster_id &&
+             identity.node_id == identity_.node_id && std::ranges::count(damaged_files_, incarnation_file_name) > 0) {
     // That file listed the ids of the segments from before a recovery. The hash chain still rejects foreign entries.
+    // The next recovery replaces the file, which must list them again.
+    incarnation_.cluster_id = identity_.cluster_id;
+    incarnation_.replaced_ids.push_back(identity.cluster_id);
     return;
   }
   if (identity_.cluster_id != 0 &&
