@@ -32,7 +32,9 @@ def wait_until(condition: Callable[[], Any], description: str) -> Any:
 class AuditedCluster:
     """A logic node's name is n and its id, and an edge's name is its site id."""
 
-    def __init__(self, directory: Path, program_directory: Path, voter_count: int, recorder: Recorder) -> None:
+    def __init__(self, directory: Path, program_directory: Path, voter_count: int, snapshot_interval_entry_count: int,
+                 recorder: Recorder) -> None:
+        self.snapshot_interval_entry_count = snapshot_interval_entry_count
         self.directory, self.program_directory, self.recorder = directory, program_directory, recorder
         with open(directory / "scenario/sites.csv", newline="") as file:
             self.sites = {row["site_id"]: row for row in csv.DictReader(file)}
@@ -51,8 +53,10 @@ class AuditedCluster:
 
         text = f'{first_line}\nkeys_directory = "keys"\n'
         for name in self.voters:
-            text += f'[[logic]]\nid = {name[1:]}\ndata_directory = "data/{name}"\n' + format_addresses(
-                name, address=NODE_PORT, admin_address=ADMIN_PORT, backend_address=BACKEND_PORT)
+            text += (f'[[logic]]\nid = {name[1:]}\ndata_directory = "data/{name}"\n'
+                     f"snapshot_interval_entry_count = {self.snapshot_interval_entry_count}\napply_thread_count = 3\n"
+                     + format_addresses(name, address=NODE_PORT, admin_address=ADMIN_PORT,
+                                        backend_address=BACKEND_PORT))
         for name, site in self.sites.items():
             text += (f'[[edge]]\nsite_id = "{name}"\nlatitude = {site["latitude"]}\nlongitude = {site["longitude"]}\n'
                      "worker_count = 2\ndrain_timeout_s = 10\n"

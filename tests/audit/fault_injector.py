@@ -71,7 +71,7 @@ class FaultInjector:
         process.send_signal(signal.SIGSTOP)
         os.waitid(os.P_PID, process.pid, os.WSTOPPED)
         shutil.copytree(directory / f"data/{name}", directory / f"images/{name}",
-                        ignore=shutil.ignore_patterns(".*", "replaced-by-*"))
+                        ignore=shutil.ignore_patterns(".*", "replaced-by-*", "timeline"))
         process.send_signal(signal.SIGCONT)
 
     def replace_disk(self, name: str, is_empty: bool) -> None:

@@ -137,4 +137,4 @@ class Operator:
         while not stop_event.wait(0.25):
             if status := self.cluster.get_status(name):
                 self.cluster.recorder.write_row("replica", node=name, role=status["role"], is_ready=status["is_ready"],
-                                                applied_tick=status["statistics"]["applied_tick"], **status["replica"])
+                                                **status["statistics"], **status["replica"])

@@ -27,6 +27,8 @@ def print_verdict(directory: Path) -> int:
     print("faults:", dict(Counter(row["kind"] for row in record.rows["fault"])))
     print("completed:", {kind: sum(row["outcome"] == "completed" for row in record.rows[kind])
                          for kind in cluster_checks.ATTEMPT_KINDS}, "restores:", len(record.restores))
+    print("most inputs that one process applied in parallel:",
+          max(row["speculated_input_count"] for row in record.rows["replica"]))
     lines: list[str] = []
     for name, check in CHECKS.items():
         cases = list(check(record))

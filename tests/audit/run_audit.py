@@ -39,6 +39,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--players", type=int, default=18, help="whose handles are recorded")
     parser.add_argument("--background-players", type=int, default=100, help="of the load generator")
     parser.add_argument("--commands-per-s", type=int, default=600)
+    parser.add_argument("--snapshot-interval", type=int, default=450, help="in log entries")
     parser.add_argument("--fault-interval-s", type=float, default=2, help="of each of four injectors; 0 for no faults")
     parser.add_argument("--step-interval-s", type=float, default=4, help="between the operator's steps")
     parser.add_argument("--steps", nargs="*", default=DEFAULT_STEPS, choices=sorted(set(DEFAULT_STEPS)))
@@ -56,7 +57,8 @@ def create_cluster(arguments: argparse.Namespace) -> AuditedCluster:
         "scenario", "generate", "rush-hour", "--players", arguments.background_players, "--site-count", arguments.sites,
         "--seed", arguments.seed, "--duration", 900, "--output", directory / "scenario"])],
         check=True, stdout=subprocess.DEVNULL)
-    cluster = AuditedCluster(directory, arguments.programs.resolve(), arguments.voters, Recorder(directory, "operator"))
+    cluster = AuditedCluster(directory, arguments.programs.resolve(), arguments.voters,
+                             arguments.snapshot_interval, Recorder(directory, "operator"))
     for name in cluster.voters + cluster.edges:
         cluster.start_node(name, *(["--bootstrap"] if name in cluster.voters else []))
     cluster.wait_until_ready(cluster.voters + cluster.edges)

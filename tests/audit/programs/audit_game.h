@@ -4,6 +4,7 @@
 #include <zlib.h>
 
 #include <cstdlib>
+#include <tuple>
 
 #include "audit_renderer.h"
 #include "twinrender/codecs.h"
@@ -24,6 +25,9 @@ class AuditRules final : public GameLogic {
 
   /// The load generator's moves are only a position, and its taps are shorter.
   void apply_input(World& world, api::SessionId session_id, ByteView payload) const override {
+    // This takes about 100 µs, so the nodes apply inputs in parallel. The audited ones conflict through record 0.
+    static const Bytes zeros(256U << 10U);
+    std::ignore = compute_crc(zeros);
     if (payload.size() < sizeof(WorldPosition)) {
       return;
     }
@@ -45,6 +49,7 @@ class AuditRules final : public GameLogic {
     world.put_record(account_id, command_record_key, record);
   }
 
+  [[nodiscard]] bool is_thread_safe() const override { return true; }
   void handle_timer(World& /*world*/, EntityId /*id*/) const override {}
 
   void close_session(World& world, api::SessionId session_id) const override {
@@ -91,7 +96,7 @@ class AuditRules final : public GameLogic {
     event.payload_crc = compute_crc(payload);
     event.origin = load_value<Origin>(payload.subspan(std::min<std::size_t>(payload.size(), 8)));
     const AuditEventId id = ((event.previous_id >> 32U) + 1) << 32U | compute_crc(view_bytes(event));
-    static_cast<void>(world.emit_event(view_bytes(event)));
+    std::ignore = world.emit_event(view_bytes(event));
     world.put_record(0, 0, view_bytes(id));
     return id;
   }
