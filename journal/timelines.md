@@ -23,6 +23,19 @@ survive one node's restart. Sharding by session would let a lookup ask one node,
 
 A lookup scans 12 bytes of keys per event in immutable segments, without a lock. An index was not tried, since a person waits for the answer.
 
+### Restarts
+
+A rolling upgrade restarts every node, and so lost the last hour just when support needed it.
+
+| Option | Result |
+| --- | --- |
+| A starting node copies its peers' events | Not built. Every node would hold everything, and a restart of all would still lose it. |
+| Save on SIGTERM | Not built. It would delay the exit by up to 2 GiB of writes, and miss crashes. |
+| **Append to files each second, and load them in the background** | Chosen. Nothing is synced and no error stops the node, so the log's latency and safety do not depend on it. |
+
+The files share the log's disk, whose exhaustion stops a node. They therefore shrink to a quarter of the free space. The dashboard's tail
+omits loaded events, which it may have counted already.
+
 ## Delivery
 
 Only the client outlives an edge, so it numbers its reports and repeats them until a logic node has them. The edge keeps no queue of its own.

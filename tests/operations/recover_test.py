@@ -12,7 +12,8 @@ VOTER_IDS = (1, 2, 3, 4, 5, 6)
 
 class RecoverTest(ProcessFixture):
     def read_data_files(self) -> dict[str, bytes]:
-        return {str(path): path.read_bytes() for path in self.cluster_directory.glob("data/*/[!.]*")}
+        return {str(path): path.read_bytes() for path in self.cluster_directory.glob("data/*/[!.]*")
+                if path.is_file()}
 
     def count_joins(self) -> int:
         """The load generator joins again after session_rolled_back."""

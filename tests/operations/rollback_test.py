@@ -155,9 +155,9 @@ class RollbackTest(ProcessFixture):
         # A disk image keeps the birth time of the identity file. So does overwriting the file with its own stamp.
         stamp = (self.get_data_directory(1) / "node-identity").read_bytes()[-ORIGIN_STAMP_SIZE:]
         for path in self.get_data_directory(1).iterdir():
-            if path.name != "node-identity":
+            if path.is_file() and path.name != "node-identity":
                 path.unlink()
-        for path in (self.cluster_directory / "copy" / "1").iterdir():
+        for path in filter(Path.is_file, (self.cluster_directory / "copy" / "1").iterdir()):
             contents = path.read_bytes()
             (self.get_data_directory(1) / path.name).write_bytes(
                 contents[:-ORIGIN_STAMP_SIZE] + stamp if path.name == "node-identity" else contents)

@@ -10,7 +10,6 @@ from datetime import datetime
 from typing import Any
 
 from cluster_fixture import HOSTILE_SITE_IDS, request_api, wait_until
-from known_issue import expect_known_failure
 from page_fixture import PageFixture
 from process_fixture import ProcessFixture
 
@@ -107,15 +106,18 @@ class BackendTimelineTest(PageFixture, ProcessFixture):
         self.kill_processes(1)
         self.assertIn("no logic node", self.run_command("timeline", "--session", 1, expected_statuses=(1,)))
 
-    def test_known_issue_timeline_outlasts_a_restart_of_the_logic_nodes(self) -> None:
+    def test_timeline_outlasts_a_crash_of_the_logic_nodes(self) -> None:
         self.start_cluster([1])
         self.start_players()
         session_id = wait_until(lambda: self.list_joins("a"))[0]["session_id"]
         wait_until(lambda: self.list_events("--session", session_id, "join"))
-        self.kill_processes("load-1", 1)
+        self.kill_processes("load-1")
+        # The node appends to its file once per second.
+        wait_until(lambda: any(int(session_id).to_bytes(8, "little") in path.read_bytes()
+                               for path in self.get_data_directory(1).glob("timeline/*")))
+        self.kill_processes(1, *self.site_ids)
         self.start_ready_nodes(1)
-        with expect_known_failure():
-            self.assertTrue(self.list_events("--session", session_id, "join"))
+        wait_until(lambda: self.list_events("--session", session_id, "join"))
 
 
 if __name__ == "__main__":

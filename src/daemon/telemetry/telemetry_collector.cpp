@@ -13,10 +13,6 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration heartbeat_retention = 10min;
 constexpr Duration expiry_check_interval = 10s;
 
-Duration get_unix_time() {
-  return std::chrono::system_clock::now().time_since_epoch();
-}
-
 std::string encode_reply(const auto& reply) {
   const Bytes encoding = encode_message(reply);
   return {encoding.begin(), encoding.end()};

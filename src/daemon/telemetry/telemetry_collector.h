@@ -18,6 +18,7 @@ class TelemetryCollector {
   /// The routes refer to this object.
   [[nodiscard]] AdminQueries create_queries() const;
   [[nodiscard]] std::size_t get_timeline_memory_size() const { return timeline_.get_memory_size(); }
+  [[nodiscard]] TimelineStore& get_timeline() { return timeline_; }
 
  private:
   struct ReceivedHeartbeat {

@@ -25,6 +25,12 @@ ByteView TimelineStore::Segment::get_record(std::size_t index) const {
   return ByteView(records).first(end_offset).subspan(keys[index].offset);
 }
 
+void TimelineStore::Segment::add_event(const SessionEvent& event, ByteView record) {
+  keys.push_back(
+      {hash_id(event.session_id.get_value()), hash_id(event.account_id), static_cast<std::uint32_t>(records.size())});
+  records.insert(records.end(), record.begin(), record.end());
+}
+
 bool TimelineStore::add_events(Duration now, ByteView records) {
   const std::scoped_lock lock(mutex_);
   // Only whole segments expire, so none spans more than a small part of the retention.
@@ -36,13 +42,25 @@ bool TimelineStore::add_events(Duration now, ByteView records) {
     if (open_segment_.records.size() + record.size() > segment_size) {
       seal_segment();
     }
-    open_segment_.keys.push_back({hash_id(event.session_id.get_value()), hash_id(event.account_id),
-                                  static_cast<std::uint32_t>(open_segment_.records.size())});
-    open_segment_.records.insert(open_segment_.records.end(), record.begin(), record.end());
+    open_segment_.add_event(event, record);
     open_segment_.end_time = now;
   });
   drop_old_segments(now);
   return is_valid;
+}
+
+bool TimelineStore::prepend_block(Duration now, const TimelineBlock& block) {
+  Segment segment{.end_time = block.end_time, .is_from_earlier_process = true};
+  std::ignore = visit_records<SessionEvent>(block.events, std::bind_front(&Segment::add_event, &segment));
+  // The copy has no spare capacity.
+  auto copy = std::make_shared<const Segment>(segment);
+  const std::scoped_lock lock(mutex_);
+  if (bound_ == TimelineBound::process_start) {
+    sealed_size_ += sealed_segments_.emplace_front(std::move(copy))->get_memory_size();
+    start_time_ = block.start_time;
+    drop_old_segments(now);
+  }
+  return bound_ == TimelineBound::process_start;
 }
 
 void TimelineStore::seal_segment() {
@@ -66,13 +84,15 @@ void TimelineStore::drop_old_segments(Duration now) {
   }
 }
 
-TimelineStore::SegmentList TimelineStore::copy_segments(std::uint64_t position, TimelineReply& reply) const {
+TimelineStore::SegmentList TimelineStore::copy_segments(std::optional<std::uint64_t> position,
+                                                        TimelineReply& reply) const {
   const std::scoped_lock lock(mutex_);
   reply = {.start_time = start_time_,
            .bound = bound_,
            .process_id = process_id_,
            .end_position = open_segment_.get_end_position()};
-  SegmentList segments(std::ranges::upper_bound(sealed_segments_, position, {}, &Segment::get_end_position),
+  SegmentList segments(position ? std::ranges::upper_bound(sealed_segments_, *position, {}, &Segment::get_end_position)
+                                : sealed_segments_.begin(),
                        sealed_segments_.end());
   segments.push_back(std::make_shared<const Segment>(open_segment_));
   return segments;
@@ -80,7 +100,7 @@ TimelineStore::SegmentList TimelineStore::copy_segments(std::uint64_t position, 
 
 TimelineReply TimelineStore::find_events(const TimelineQuery& query) const {
   TimelineReply reply;
-  const SegmentList segments = copy_segments(0, reply);
+  const SegmentList segments = copy_segments(std::nullopt, reply);
   const auto key_member = query.is_account ? &EventKey::account_hash : &EventKey::session_hash;
   const std::uint32_t hash = hash_id(query.id);
   std::deque<ByteView> matches;
@@ -109,6 +129,10 @@ TimelineReply TimelineStore::read_tail(const TimelinePosition& start) const {
   TimelineReply reply;
   const std::uint64_t position = start.process_id == process_id_ ? start.position : 0;
   const SegmentList segments = copy_segments(position, reply);
+  if (reply.start_time <= process_start_time_) {
+    reply.start_time = process_start_time_;
+    reply.bound = TimelineBound::process_start;
+  }
   const std::span tail = std::span(segments).last(std::min(segments.size(), tail_size_max / segment_size));
   if (tail.size() < segments.size()) {
     reply.start_time = segments[segments.size() - tail.size() - 1]->end_time;
