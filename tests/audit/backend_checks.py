@@ -1,25 +1,48 @@
 """The promises of docs/backend.md. Each function's docstring states its promise."""
 
 import itertools
+from collections.abc import Iterator
 
 from layouts import Event, EventKind, get_event_number
+from recording import Row
 from run_record import Cases, RunRecord
 
 
-def check_event_order(record: RunRecord) -> Cases:
-    """A reader that follows its cursor stores each event once and in order, and misses none."""
+def replay_reader(record: RunRecord) -> Iterator[tuple[Row, list[Event], list[Event], list[Event]]]:
+    """Yields each page, its events, the stored events before it, and those that must precede its first.
+
+    A restored backup may be from a history that an earlier restore had undone. The events that the reader had
+    acknowledged in that history are then missed, and it takes them from its own copy."""
     stored_events: list[Event] = []
+    undone_events: dict[int, Event] = {}
     for row, events in record.pages:
-        page = row["reply"]
-        yield record.judge_row("error" not in page and not page["missed"], row)
-        kept_count = page["rolled_back"]["first_sequence"] - 1 if page.get("rolled_back") else len(stored_events)
-        previous_id = stored_events[kept_count - 1].id if 0 < kept_count <= len(stored_events) else 0
-        for event, fields in zip(events, page.get("events", [])):
+        page, preceding_events = row["reply"], stored_events
+        if page.get("rolled_back") or page.get("missed"):
+            kept_count = (page["rolled_back"] or page["missed"])["first_sequence"] - 1
+            undone_events |= {event.id: event for event in stored_events[kept_count:]}
+            preceding_events = stored_events[:kept_count]
+        if page.get("missed"):
+            history = record.histories[sum(restore.start_s < row["time_s"] for restore in record.restores)]
+            preceding_events += [event for event in history.events[kept_count:page["missed"]["last_sequence"]]
+                                 if event.id in undone_events]
+        yield row, events, stored_events, preceding_events
+        if row["is_stored"]:
+            stored_events = preceding_events
+            stored_events += events
+
+
+def check_event_order(record: RunRecord) -> Cases:
+    """A reader that follows its cursor stores each event once and in order, and misses none that it never had."""
+    stored_events: list[Event] = []
+    for row, events, _, preceding_events in replay_reader(record):
+        yield record.judge_row("error" not in row["reply"], row)
+        previous_id = preceding_events[-1].id if preceding_events else 0
+        for event, fields in zip(events, row["reply"].get("events", [])):
             yield record.judge_row((event.previous_id, get_event_number(event.id), event.tick) ==
                                    (previous_id, fields["sequence"], fields["tick"]), row, event)
             previous_id = event.id
         if row["is_stored"]:
-            stored_events[kept_count:] = events
+            stored_events = preceding_events
     yield None if stored_events == record.histories[-1].events else "the stored events are not the surviving history"
 
 
@@ -34,10 +57,8 @@ def check_event_durability(record: RunRecord) -> Cases:
 
 def check_rollback_notices(record: RunRecord) -> Cases:
     """A page reports exactly the stored events that a restore has undone, under a new history_id."""
-    stored_events: list[Event] = []
     history_id = ""
-    for row, events in record.pages:
-        kept_count = len(stored_events)
+    for row, _, stored_events, _ in replay_reader(record):
         if notice := row["reply"].get("rolled_back"):
             kept_count = notice["first_sequence"] - 1
             yield record.judge_row(
@@ -46,7 +67,6 @@ def check_rollback_notices(record: RunRecord) -> Cases:
                         not record.is_tick_in_history(stored_events[kept_count].tick, index + 1)
                         for index, restore in enumerate(record.restores)), row)
         if row["is_stored"]:
-            stored_events[kept_count:] = events
             history_id = row["reply"].get("history_id")
 
 
