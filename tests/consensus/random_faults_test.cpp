@@ -45,6 +45,8 @@ class FaultInjector {
       inject_fault(pick_node());
       cluster_.run_for(draw_duration(draw_number(3) == 0 ? 20ms : 500ms));
       std::erase_if(rolled_back_ids_, [&](NodeId id) { return cluster_.is_caught_up(id); });
+      std::ranges::copy_if(cluster_.get_node_ids(), std::inserter(caught_up_ids_, caught_up_ids_.end()),
+                           [&](NodeId id) { return cluster_.is_caught_up(id); });
     }
     end_faults();
     // The first wait also commits a pending removal of the extra node.
@@ -69,7 +71,8 @@ class FaultInjector {
     const auto empty_count =
         std::ranges::count_if(std::views::iota(NodeId{1}, settings_.voter_count + 1), [&](NodeId id) {
           const std::unique_ptr<Consensus>& consensus = cluster_.get_node(id).consensus;
-          return consensus && consensus->get_status().last_index == 0;
+          return consensus && consensus->get_status().last_index == 0 &&
+                 (rolled_back_ids_.contains(id) || !caught_up_ids_.contains(id));
         });
     return !rolled_back_ids_.empty() && cluster_.get_history_size() > 0 &&
            static_cast<std::size_t>(empty_count) >= get_quorum_size(settings_.voter_count);
@@ -275,6 +278,7 @@ class FaultInjector {
   bool has_promotion_faults_ = false;
   Duration ingress_delay_{};
   std::set<NodeId> rolled_back_ids_;
+  std::set<NodeId> caught_up_ids_;  ///< At any time since the bootstrap.
   std::map<NodeId, SimulatedDisk::Files> old_files_;
 };
 
