@@ -20,6 +20,7 @@ One machine has no network between its hosts, and its processes do not stall ind
 
 1. With evacuation, hedged recovery and second renderings, does that crowd keep a p99 freeze of 0 and the guards for real conditions, three
    times in a row? If not, which stage is late? At about 300 sessions or players for four cores, that takes 40 machines.
+2. The first runs found backlogs on hosts whose tunnel and relay take a third of the cores. With the fixes for them and eight cores per machine, do the backlogs end?
 
 ## Placement
 
