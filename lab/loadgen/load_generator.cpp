@@ -28,6 +28,8 @@ using Clock = std::chrono::steady_clock;
 
 /// A thread is then about a third busy, and keeps up even while it shares its core. See journal/load-generator.md.
 constexpr std::size_t players_per_thread = 150;
+/// Each thread watches this many other workers. See PollingLoop.
+constexpr std::size_t neighbor_count_max = 3;
 /// Covers the start of the threads.
 constexpr Duration start_delay = 200ms;
 constexpr Duration token_margin = 1h;
@@ -60,11 +62,11 @@ std::vector<std::filesystem::path> list_previous_results(const LoadGeneratorSett
   return paths;
 }
 
-/// A running PlayerWorker with its history sinks. The destructor makes the players leave.
-class WorkerThread {
+/// A PlayerWorker with its history sinks.
+class RecordedWorker {
  public:
-  WorkerThread(const PlayerWorkerSettings& worker_settings, const LoadGeneratorSettings& settings,
-               std::size_t thread_index, std::vector<std::size_t> player_indexes)
+  RecordedWorker(const PlayerWorkerSettings& worker_settings, const LoadGeneratorSettings& settings,
+                 std::size_t thread_index, std::vector<std::size_t> player_indexes)
       : checker_(worker_settings.scenario) {
     HistorySink* history = &checker_;
     if (settings.is_history_enabled) {
@@ -73,10 +75,17 @@ class WorkerThread {
       history = &tee_.emplace(checker_, *recorder_);
     }
     worker_.emplace(worker_settings, std::move(player_indexes), *history);
+  }
+
+  [[nodiscard]] PollingLoop& get_loop() { return worker_->get_loop(); }
+  /// This object and neighbors must outlive the thread, whose destructor makes the players leave.
+  [[nodiscard]] std::jthread start_thread(std::vector<PollingLoop*> neighbors) {
     std::packaged_task<LoadGeneratorStatistics(std::stop_token)> task(
-        std::bind_front(&PlayerWorker::play_scenario, &*worker_));
+        [this, neighbors = std::move(neighbors)](const std::stop_token& stop_token) {
+          return worker_->play_scenario(stop_token, neighbors);
+        });
     result_ = task.get_future();
-    thread_ = std::jthread(std::move(task));
+    return std::jthread(std::move(task));
   }
 
   [[nodiscard]] bool wait_until_finished(TimePoint deadline) const {
@@ -88,7 +97,6 @@ class WorkerThread {
       result_.get();
     }
   }
-  void request_stop() { thread_.request_stop(); }
   [[nodiscard]] WorkerProgress take_progress() { return worker_->take_progress(); }
 
   /// Rethrows the worker's exception.
@@ -114,15 +122,14 @@ class WorkerThread {
   std::optional<HistoryTee> tee_;
   std::optional<PlayerWorker> worker_;
   std::shared_future<LoadGeneratorStatistics> result_;
-  std::jthread thread_;
 };
 
-std::string format_progress(Duration scenario_time, std::deque<WorkerThread>& threads) {
+std::string format_progress(Duration scenario_time, std::deque<RecordedWorker>& workers) {
   nlohmann::ordered_json line{{"time_s", std::round(to_seconds(scenario_time))}};
   const auto add_count = [&](const char* key, std::uint64_t count) { line[key] = line.value(key, 0UL) + count; };
   Duration lag_max{};
-  for (WorkerThread& thread : threads) {
-    const WorkerProgress progress = thread.take_progress();
+  for (RecordedWorker& worker : workers) {
+    const WorkerProgress progress = worker.take_progress();
     add_count("active_players", progress.counters.active_player_count);
     add_count("shed_players", progress.shed_player_count);
     add_count("frames_displayed", progress.counters.frame_count);
@@ -137,16 +144,29 @@ std::string format_progress(Duration scenario_time, std::deque<WorkerThread>& th
   return line.dump();
 }
 
-void supervise_threads(const LoadGeneratorSettings& settings, TimePoint start_time, std::deque<WorkerThread>& threads) {
+std::vector<std::jthread> start_threads(std::deque<RecordedWorker>& workers) {
+  std::vector<std::jthread> threads;
+  for (std::size_t index = 0; index < workers.size(); ++index) {
+    std::vector<PollingLoop*> neighbors;
+    for (std::size_t distance = 1; distance <= neighbor_count_max && distance < workers.size(); ++distance) {
+      neighbors.push_back(&workers[(index + distance) % workers.size()].get_loop());
+    }
+    threads.push_back(workers[index].start_thread(std::move(neighbors)));
+  }
+  return threads;
+}
+
+void run_workers(const LoadGeneratorSettings& settings, TimePoint start_time, std::deque<RecordedWorker>& workers) {
+  std::vector<std::jthread> threads = start_threads(workers);
   TimePoint report_time = start_time + 1s;
-  for (const WorkerThread& thread : threads) {
-    while (!thread.wait_until_finished(std::min<TimePoint>(report_time, Clock::now() + 100ms))) {
-      std::ranges::for_each(threads, &WorkerThread::check_failure);
+  for (const RecordedWorker& worker : workers) {
+    while (!worker.wait_until_finished(std::min<TimePoint>(report_time, Clock::now() + 100ms))) {
+      std::ranges::for_each(workers, &RecordedWorker::check_failure);
       if (settings.should_stop()) {
-        std::ranges::for_each(threads, &WorkerThread::request_stop);
+        std::ranges::for_each(threads, &std::jthread::request_stop);
       }
       if (const TimePoint now = Clock::now(); now >= report_time) {
-        settings.report_progress(format_progress(now - start_time, threads));
+        settings.report_progress(format_progress(now - start_time, workers));
         report_time = advance_on_grid(report_time, 1s, now);
       }
     }
@@ -184,19 +204,19 @@ std::uint64_t run_load_generator(const Scenario& scenario, const Game& game, con
           ? settings.thread_count
           : std::min(choose_thread_count(player_indexes.size() * scenario.estimate_frame_cost_factor()),
                      std::max<std::size_t>(player_indexes.size(), 1));
-  std::deque<WorkerThread> threads;
+  std::deque<RecordedWorker> workers;
   for (std::size_t thread_index = 0; thread_index < thread_count; ++thread_index) {
     std::vector<std::size_t> share;
     for (std::size_t position = thread_index; position < player_indexes.size(); position += thread_count) {
       share.push_back(player_indexes[position]);
     }
-    threads.emplace_back(worker_settings, settings, thread_index, std::move(share));
+    workers.emplace_back(worker_settings, settings, thread_index, std::move(share));
   }
-  supervise_threads(settings, worker_settings.start_time, threads);
+  run_workers(settings, worker_settings.start_time, workers);
 
   HistorySummary summary;
-  for (WorkerThread& thread : threads) {
-    summary.merge(thread.finish_history());
+  for (RecordedWorker& worker : workers) {
+    summary.merge(worker.finish_history());
   }
   write_summary(get_summary_path(settings), summary);
   if (const auto recording = overlap_recorder.get_recording()) {

@@ -1,7 +1,5 @@
 #include "loadgen/player_worker.h"
 
-#include <thread>
-
 #include "loadgen/stream_capture.h"
 #include "protocol/datagram.h"
 #include "runtime/address_text.h"
@@ -42,7 +40,8 @@ PlayerWorker::PlayerWorker(const PlayerWorkerSettings& settings, std::vector<std
       relay_(settings.local_relay ? std::make_unique<RelayClient>(*settings.local_relay) : nullptr),
       event_timers_(player_indexes_.size(), Clock::now()),
       uplink_timers_(player_indexes_.size(), Clock::now()),
-      limiter_(Clock::now()) {
+      limiter_(Clock::now()),
+      loop_([this] { return run_pass(); }, poll_interval / 2) {
   context_.read_wall_clock = Clock::now;
   std::ranges::sort(player_indexes_, {}, [&](std::size_t player_index) {
     return settings.scenario.players[player_index].waypoints.front().time_s;
@@ -54,37 +53,39 @@ PlayerWorker::PlayerWorker(const PlayerWorkerSettings& settings, std::vector<std
   }
 }
 
-LoadGeneratorStatistics PlayerWorker::play_scenario(const std::stop_token& stop_token) {
-  std::size_t shed_count = 0;
-  while (finished_count_ < player_indexes_.size()) {
-    const TimePoint poll_time = Clock::now();
-    if (stop_token.stop_requested()) {
-      remove_players(poll_time);
-    }
-    create_players(poll_time);
-    receive_datagrams();
-    const TimePoint step_time = std::min<TimePoint>(poll_time, event_timers_.get_time() + step_duration_max);
-    run_events(step_time);
-    send_datagrams();
-    if (relay_) {
-      // The last pass sends the last players' releases.
-      relay_->flush(finished_count_ < player_indexes_.size() ? poll_time : poll_time + 1s);
-    }
-    if (const TimePoint now = Clock::now();
-        limiter_.record_pass(now, now - poll_time, now - step_time, players_.size() - finished_count_)) {
-      shed_count = shed_players(now);
-      shed_count_max_ = std::max(shed_count_max_, shed_count);
-    }
-    {
-      const std::scoped_lock lock(progress_mutex_);
-      progress_.counters = context_.counters;
-      progress_.shed_player_count = shed_count;
-      progress_.lag_max = std::max(progress_.lag_max, std::exchange(lag_max_, {}));
-    }
-    std::this_thread::sleep_until(std::min(poll_time, step_time) + poll_interval);
-  }
+LoadGeneratorStatistics PlayerWorker::play_scenario(const std::stop_token& stop_token,
+                                                    std::span<PollingLoop* const> neighbors) {
+  const std::stop_callback forward_stop(stop_token, [this] { should_stop_ = true; });
+  loop_.run_until_finished(neighbors);
   statistics_.socket_drop_count = count_socket_drops();
   return statistics_;
+}
+
+TimePoint PlayerWorker::run_pass() {
+  const TimePoint poll_time = Clock::now();
+  if (should_stop_) {
+    remove_players(poll_time);
+  }
+  create_players(poll_time);
+  receive_datagrams();
+  const TimePoint step_time = std::min<TimePoint>(poll_time, event_timers_.get_time() + step_duration_max);
+  run_events(step_time);
+  send_datagrams();
+  const bool is_last_pass = finished_count_ == player_indexes_.size();
+  if (relay_) {
+    // The last pass sends the last players' releases.
+    relay_->flush(is_last_pass ? poll_time + 1s : poll_time);
+  }
+  if (const TimePoint now = Clock::now();
+      limiter_.record_pass(now, now - poll_time, now - step_time, players_.size() - finished_count_)) {
+    shed_count_ = shed_players(now);
+    shed_count_max_ = std::max(shed_count_max_, shed_count_);
+  }
+  const std::scoped_lock lock(progress_mutex_);
+  progress_.counters = context_.counters;
+  progress_.shed_player_count = shed_count_;
+  progress_.lag_max = std::max(progress_.lag_max, std::exchange(lag_max_, {}));
+  return is_last_pass ? never : step_time + poll_interval;
 }
 
 void PlayerWorker::create_players(TimePoint now) {

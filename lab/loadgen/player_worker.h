@@ -8,6 +8,7 @@
 #include "loadgen/datagram_relay.h"
 #include "loadgen/overlap_recorder.h"
 #include "loadgen/player_limiter.h"
+#include "loadgen/polling_loop.h"
 #include "loadgen/simulated_player.h"
 #include "loadgen/timer_wheel.h"
 #include "runtime/udp_socket.h"
@@ -37,14 +38,16 @@ struct WorkerProgress {
   Duration lag_max{};  ///< Since the previous report.
 };
 
-/// Plays some of a scenario's players on one thread, in wall-clock time, over a few shared UDP sockets.
+/// Plays some of a scenario's players in one PollingLoop, in wall-clock time, over a few shared UDP sockets.
 class PlayerWorker {
  public:
   /// settings and history must outlive the worker.
   PlayerWorker(const PlayerWorkerSettings& settings, std::vector<std::size_t> player_indexes, HistorySink& history);
 
-  /// Returns once every player has left. A stop request makes them leave at once.
-  [[nodiscard]] LoadGeneratorStatistics play_scenario(const std::stop_token& stop_token);
+  /// Returns once every player has left. A stop request makes them leave at once. See PollingLoop for neighbors.
+  [[nodiscard]] LoadGeneratorStatistics play_scenario(const std::stop_token& stop_token,
+                                                      std::span<PollingLoop* const> neighbors);
+  [[nodiscard]] PollingLoop& get_loop() { return loop_; }
   /// Returns the most players that were suspended at once. Requires that play_scenario() has returned.
   [[nodiscard]] std::size_t get_shed_count_max() const { return shed_count_max_; }
   /// Thread-safe.
@@ -65,6 +68,8 @@ class PlayerWorker {
     RelayClient* relay_;
   };
 
+  /// See PollingLoop.
+  [[nodiscard]] TimePoint run_pass();
   void create_players(TimePoint now);
   void remove_players(TimePoint now);
   void receive_datagrams();
@@ -96,9 +101,12 @@ class PlayerWorker {
   TimerWheel uplink_timers_;
   std::vector<std::uint32_t> due_slot_indexes_;
   PlayerLimiter limiter_;
+  std::size_t shed_count_ = 0;
   std::size_t shed_count_max_ = 0;
   LoadGeneratorStatistics statistics_;
   Duration lag_max_{};
+  std::atomic<bool> should_stop_ = false;
+  PollingLoop loop_;
 
   std::mutex progress_mutex_;
   WorkerProgress progress_;
