@@ -188,7 +188,7 @@ because it briefly holds the allocator's lock. The mapping takes 1 to 3% of an e
 | Load generator | 14 | 26 |
 | Logic node | 4 | 13 |
 
-No process returns memory. With one arena, 24 simulator seeds on four threads took 4.5 s of CPU time instead of 5.2.
+No process returned memory [at first](#returning-memory). With one arena, 24 simulator seeds on four threads took 4.5 s of CPU time instead of 5.2.
 
 ### A host of the city
 
@@ -207,3 +207,51 @@ sends, in one of its 250 wake-ups per second.
 
 Untried: kernel bypass, and a connected socket per client, which would save the route lookup (0.8 µs) and cost a system call per
 frame. Merging datagrams to players who share a socket would help only the load generator's players.
+
+## Aiming for 1.5 times release 0.5.2
+
+Release 0.5.2 (25d9a97) served 475 sessions per core where 0.3.0 served 594, and later features cost another 8%, which we did not trace to one change.
+A study on an Intel Xeon with 600 players found 35.9 µs per frame against 27.7. Worker placement explained 7 µs: every worker woke every 4 ms, for 7 frames instead of 29, and a
+wake-up costs about 70 µs with its cold caches. Header masks took 0.8 µs. Its microbenchmarks add up to 18.3 µs with sleeps and without any bookkeeping,
+which would be 1.9 times. Fewer command batches, a state hash only in handovers, AES masks and fewer retained frames each gained nothing that it could resolve,
+and io_uring was slower than `sendmmsg`. We repeated only the packing.
+
+### Packing
+
+| Rule | Result |
+| --- | --- |
+| The emptiest worker | 416 sessions per core, in one run of 2,000 players on 32 Zen 3 cores |
+| Fill to half while a frame takes under 230 µs | `uses_all_its_workers_when_the_frame_cost_rises` fails, with frames of 167 µs that become 4.5 times as costly |
+| The same under 120 µs | 494 to 568 in six runs. A worker's first few frames include its wake-ups and exceed any such threshold, so the first sessions still spread. |
+| Always to half | 528 and 555 |
+| **To half under 60 µs, and to a ratio that falls in proportion above it** | More sessions lower the measured cost, which raises the limit. Not timed alone. |
+
+The price is that a packed worker is overloaded once its frames cost more than twice as much. Its own controller then sheds the excess.
+
+### The other changes
+
+Times are µs per frame of the affected functions, in profiles of that scenario on Zen 3 unless marked as a microbenchmark. Those ran on a busy Zen 5 with AVX2. The pictures and the
+encoded bytes are unchanged.
+
+| Change | Own gain | Kept |
+| --- | --- | --- |
+| The tone table as a hash table of 16 columns. Only 11 of its 256 levels change in an average frame, so 2 or 3 shuffles replace 8. | 1.16 to about 0.65, also in the decoder. A table without zeros takes 16 shuffles. | Yes |
+| No copy for a shift of 0, which 61% of the scripted frames have | 0.58 to 0.28, also in the decoder | Yes |
+| Coding inexact vectors instead of blocks of 64 samples (123 instead of 172 per frame), the four modes' costs in one vector, and packing in a separate loop | 2.96 to 2.30, and 0.74 to 0.56 in `pack_nonzero` | Yes |
+| The same units in the decoder | Microbenchmark: 0.3 slower, since listing them takes longer | No |
+| Selecting the stand-in's visible entities with SIMD | Microbenchmark: 1.77 to 1.41 | Yes |
+| Prefetching the avatar's entity one frame ahead | It was 38% of the samples of `collect_visible_entities`, which takes 0.56. Not timed alone. | Yes |
+| One SHA-256 block for a header mask, without the buffering calls | Microbenchmark: 75 to 57 ns, so 0.07 per frame | No |
+
+**A wrong guess.** Profiles showed stalls after stores whose addresses depend on data, so we assumed that the host disables speculative store bypass, and moved the loads of the tone votes and of the
+entity selection before their stores. Both became slower, by 0.2 and 0.6 µs, and a direct test showed that loads do pass such stores.
+
+Of the remaining 30 µs on Zen 3, the kernel has 9.5, the codec 6.5, the renderer 4, the scene query 1.6, and cryptography 1.6. No other function reaches 0.9 µs. Untried:
+loading only the used parts of an instance (about 60 of its 85 cache lines), letting the renderer draw into the encoder's reference (0.5 µs), one header mask per
+received datagram instead of three (0.25 µs), profile-guided optimization, and AF_XDP.
+
+### Returning memory
+
+Eight edges that had served two 720p players held 369 MB. jemalloc's decay would also purge the huge pages and the resident reserve, on the threads that allocate. Instead, the reserve's thread
+allocates the free blocks once over 16 MiB have been free for 10 s, discards the pages of all but those two kinds, and frees them again. Free gaps below 256 KiB stay. Logic nodes do not
+take part, since each snapshot would fault its buffers in again during a tick. It is tested on the allocator alone, and we did not repeat the 720p run.

@@ -126,3 +126,21 @@ thread delays enough frames for the p99. The short time slice halved the wake-up
 
 Not built: running each client ahead of the wall clock by its link's least delay, which is exact, since no datagram can arrive sooner. It would need no
 more wake-ups, but would decode a frame before it has passed the link, so the figure would no longer show that 2 ms suffice.
+
+Two later runs at 0.75 ms, on a host that made the machine wait more, had 0.06 and 0.07% of late decodes, and a p99 of 50 and 33 ms. We did not trace those stalls.
+
+### Threads that share their cores
+
+A crowd of 1,500 among 5,000 players takes 23 of 32 cores. With 21 threads of 238 players, each 57% busy, two of three runs collapsed: the generator
+lagged by over 100 ms, its clients asked for more bytes and probed, and it suspended players. The host made the machine wait for 61, 23 and, in the run that
+held, 6 CPU seconds. A fair scheduler gives a thread that shares its core half of it, so a thread now has 150 players.
+
+A thread also sleeps for two thirds of the time, and a busy or stolen core delays its wake-up. `PollingLoop` lets three neighbors take over a pass
+that is 0.4 ms overdue. A thread that loses its core within a pass still delays its players. These are the late decodes of simultaneous pairs beside compilers:
+
+| Players and stolen CPU time | Without | With |
+| --- | --- | --- |
+| 320, 4% | 19.4, 17.5, 0.69, 4.1% | 17.0, 10.5, 0.29, 2.6% |
+| 300, 43% | 70.6, 61.1, 77.6% | 65.3, 61.6, 74.6% |
+
+The generator's CPU time differed by −9 to +12% within the pairs. Missed refreshes were lower in five pairs and higher in two.
