@@ -77,5 +77,26 @@ TEST_F(LoadDelayTest, recoveries_that_empty_a_small_pool_move_on_to_a_larger_one
   EXPECT_LT(evaluation.get_figure("recovery_max_ms"), 1000);
 }
 
+TEST_F(LoadDelayTest, a_recovery_leaves_a_ready_renderer_that_hangs_in_its_first_frame) {
+  spare_counts = {4, 4, 4};
+  start_with_players(3, 1);
+  cluster->get_site("s1").crash();
+  next_step_times[RendererStep::frame] = 1h;
+  cluster->advance_time(1s);
+  EXPECT_THAT(next_step_times, testing::IsEmpty());
+  EXPECT_NEAR(measure_frame_rate(), ticks_per_second, 1);
+}
+
+TEST_F(LoadDelayTest, a_join_leaves_a_ready_renderer_that_hangs_in_its_first_frame) {
+  spare_counts = {4, 4};
+  Scenario scenario = create_street(2, 20);
+  add_arrivals(scenario, 1, join_time_s, 0);
+  start_cluster(scenario);
+  next_step_times[RendererStep::frame] = 1h;
+  cluster->advance_time(from_seconds(join_time_s + 1));
+  EXPECT_THAT(next_step_times, testing::IsEmpty());
+  EXPECT_NEAR(measure_frame_rate(), ticks_per_second, 1);
+}
+
 }  // namespace
 }  // namespace twinrender

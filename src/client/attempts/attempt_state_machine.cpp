@@ -350,7 +350,7 @@ bool AttemptStateMachine::try_await_twin(TimePoint now, Duration timeout, TimePo
 
 const Candidate* AttemptStateMachine::find_faster_destination(TimePoint now) {
   const StreamStatus& status = attempt_->twin->get_status();
-  if (!search_ || !has_source_failed() || status.phase != StreamPhase::loading || !attempt_->preparation) {
+  if (!search_ || !has_source_failed() || !status.is_preparing() || !attempt_->preparation) {
     return nullptr;
   }
   // A load that is late is expected to take as long again.
