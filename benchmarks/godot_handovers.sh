@@ -1,12 +1,14 @@
 #!/usr/bin/env bash
-# Usage: godot_handovers.sh BUILD_DIRECTORY OUTPUT_DIRECTORY. Needs Debian's godot3-runner, xvfb and xauth, and 8 cores.
+# Usage: godot_handovers.sh BUILD_DIRECTORY OUTPUT_DIRECTORY [RIDE_COUNT]
+# Needs Debian's godot3-runner, xvfb and xauth, and 8 cores.
 # Installs the build, and lets 16 players of the Godot example shuttle between two sites, for over 100 handovers.
 
 set -euo pipefail
 mkdir "$2"
 output_directory=$(realpath "$2")
 readonly output_directory example_directory=$output_directory/prefix/share/twinrender/examples/engines
-readonly player_count=16 ride_count=7 ride_s=9
+# A ride outlasts the 10 s for which a player does not return to a site.
+readonly player_count=16 ride_count=${3:-7} ride_s=12
 
 cmake --install "$1" --prefix "$output_directory/prefix" >/dev/null
 cd "$output_directory"
@@ -24,5 +26,5 @@ for ((player = 0; player < player_count; ++player)); do
     echo "p$player,$((player / 2 + ride * ride_s)),0,0.00$(((player + ride) % 2 * 2))" >>waypoints.csv
   done
 done
-"$example_directory/with_godot.sh" build build/engine_server run scenario.toml --output run |
+"$example_directory/with_godot.sh" build build/engine_server run scenario.toml --output run --history |
   grep -E '^(Handover|Missed|Frozen|Flicker|VIOLATED)|pose_age|missed_refreshes_percent'
