@@ -36,6 +36,25 @@ keeps frame rates low for 160 s.
 
 Not built: reading stolen or idle time from `/proc/stat`. On a machine whose cores are all busy, it would refuse every arrival although frames are on time.
 
+### Shorter waits
+
+Failed trials were 10 to 40 s apart, and a handover started one only after 3 minutes. The columns are the refreshes that the sessions missed under a lasting quota,
+with waiting recoveries and with players who want to return. The limit is 0.05%.
+
+| Allowance, disproof | Interval | Other change | Recoveries | Returns |
+| --- | --- | --- | --- | --- |
+| 1.2, 1.07 | 10 to 40 s; 180 s for handovers | | 0.030% | 0 |
+| 1.2, 1.07 | 10 s | | 0.055% | 0.22% |
+| 1.2, 1.07 | 10 s; 12 s | Handovers must disprove the limit | 0.055%; 0.73% | 0.003% |
+| 1.2, 1.07 | 4 s | That, and two stalls confirm the quota | 0.026%, but random stalls failed 4 tests of ended quotas | 0.002% |
+| 1.15, 1.05 | 2 s | A bucket of 5 ms | 0.027%, but 9 other tests failed | 0 |
+| 1.13, 1.04 | 2 s | | 3.2%: a real quota was disproved | 0 |
+| 1.17, 1.06 | 4, 4.5, 5, 5.5, 6, 7, 8, 9, 10 s | Handovers must disprove the limit | 0.055, 0.053, 0.039, 0.041, 0.038, 0.038, 0.034, 0.030, 0.033% | 0.002% at 5 s |
+
+The ratios of the last row are in use, at 8 s. The returns cost 0.22% because a trial whose few twins fitted passed undecided, and filled the quota's slack. Handovers still wait for
+3 minutes: with trials that they had to win, none of 20 players had returned 30 s after a quota's end, so those trials only cancelled handovers. No wait of 0 exists: a
+quota that the process cannot read shows only when it is exceeded, and each excess stalls every session.
+
 ## A full edge that stalls for 33 ms
 
 Its players miss 0.94 to 1.09 refreshes each over ten seeds, against a goal of 1. No change met the goal, and none was kept:
@@ -48,5 +67,24 @@ Its players miss 0.94 to 1.09 refreshes each over ten seeds, against a goal of 1
 ## Stolen time
 
 A limit from saturated renderers first lowered frame rates too. On real processes, 5 or 6 engines of 4 ms per frame on two cores then missed 15.5, 19.5 and 27.2% of their
-refreshes at 48, 33 and 29% stolen time, against 14.5 and 8.7% without the controller at 27 and 26%. The likely cause is that the rates outlast each burst by seconds. That limit now only
-refuses and sheds sessions, which was not measured again on real processes. Without a neighbor, lasting stolen time thus still affects every session (`StolenTime.known_issue`).
+refreshes at 48, 33 and 29% stolen time, against 14.5 and 8.7% without the controller at 27 and 26%. The likely cause is that the rates outlast each burst by seconds.
+Without lowered rates, every session missed refreshes instead. The excess has to wait outside the renderers, where the edge can choose, and only while the supply is short.
+The figures are simulated: the frames per second of six sessions, oldest first, whose engines need 1.44 cores and get 1.2.
+
+| Signal that holds back the newest sessions | Frames per second | Why it failed |
+| --- | --- | --- |
+| Most renderers have a frame older than their stated latency, up to two ticks | 50, 49, 47, 50, 50, 48 | The stated latency follows the queue, until all buffers are full. |
+| The same, up to one tick | 52, 55, 37, 38, 48, 57 | It lags the queue by a latency, and oscillates. |
+| The frames in flight exceed the sum of latency times frame rate; each holds back two sessions | 52, 56, 59, 50, 49, 21 | A released session submits three ticks at once. |
+| Each holds back one session, and a released one submits one frame per poll (kept) | 60, 60, 60, 60, 49, 10 | |
+
+The window replaced the pool's count of refused ticks, the immediate frame rate limit for renderers, the limit without a period in `CpuSupply`, and the exception that kept that limit
+from lowering frame rates. A latency that rises beyond a tick without a shared bottleneck looks like a queue, so the newest sessions then lose frames needlessly.
+
+The window did not replace `EncodingPacer`. With a window per worker in its place, an overloaded worker left 4 of 12 sessions unaffected, at a latency of 32 ms, against 4 to 7 at 12 ms.
+A wrong guess on the way: releasing a session through the queue of completions. Those entries let the newest sessions' frames pass the oldest's, whose latency rose to 44 ms.
+
+## Fewer limits for arrivals
+
+Each resource kept four peaks of the frame cost, for three limits on arrivals. It now keeps the peak that sheds sessions, and the peak of arrival bursts, which only refuses. No
+test of `tests/overload` separated the two designs. Nor did one notice the removal of the further 10% of slack under a quota, which stays since it stems from real processes.

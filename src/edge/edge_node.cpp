@@ -8,7 +8,6 @@ namespace {
 
 /// Covers the longest presentation delay of a client.
 constexpr std::size_t retained_version_count = 24;
-constexpr Duration maintenance_interval = 50ms;
 /// A longer report is a pause of the process, not work.
 constexpr Duration busy_time_max = 100ms;
 /// Frames are rendered in batches, so the busy share of a few ticks or less says nothing about the load.
@@ -89,9 +88,12 @@ void EdgeNode::poll(TimePoint now, std::int64_t now_unix_s) {
     table_.handle_new_state(now, view_);
     handshake_server_.get_session_closer().submit_commands(now, feed_, boot_id_, view_.get_state_tick());
   }
-  const bool is_maintenance_due = now - maintenance_time_ >= maintenance_interval;
+  const bool is_maintenance_due = now - maintenance_time_ >= edge_maintenance_interval;
   if (renderer_pool_ && (is_maintenance_due || renderer_pool_->has_requests())) {
     renderer_pool_->update(now, site_admission_.get_pool_limits(), *host_);
+  }
+  if (renderer_pool_) {
+    renderer_pool_->regulate_backlog(now);
   }
   if (is_maintenance_due) {
     run_maintenance(now);

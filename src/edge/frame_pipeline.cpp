@@ -70,7 +70,7 @@ void FramePipeline::handle_pose_history(const PoseHistory& history) {
 TickOutcome FramePipeline::run_tick(TimePoint now, Duration wait_time) {
   const Tick first_tick = get_pending_tick();
   schedule_.skip_late_ticks(now, context_.poll_interval);
-  const PendingFrame pending = schedule_.get_pending_frame();
+  const PendingFrame pending = get_pending_frame();
   if (wait_time > wait_time_max && !record_.is_on_trial) {
     context_.lateness_end_time = now + lateness_memory;
     context_.counters.missed_ticks.add(record_.get_view_count() * (std::max(pending.tick, first_tick) - first_tick +
@@ -111,6 +111,11 @@ bool FramePipeline::try_submit_frame(TimePoint now, Tick tick, Duration wait_tim
   if (session == nullptr) {
     return false;
   }
+  if (is_deferred(tick)) {
+    context_.lateness_end_time = now + lateness_memory;
+    context_.counters.missed_ticks.add(1);
+    return false;
+  }
   if (renderer_tick_ != 0 && !try_accept_tick()) {
     return false;
   }
@@ -149,9 +154,15 @@ TickOutcome FramePipeline::run_second_rendering(TimePoint now, bool has_capacity
   return outcome;
 }
 
+bool FramePipeline::can_defer_tick(Tick tick) const {
+  // The gate needs a source's consecutive frames, and the renderer must get every tick.
+  return frame_count_ > 0 && record_.role != StreamRole::handing_over &&
+         tick - renderer_tick_ <= advanced_tick_count_max;
+}
+
 bool FramePipeline::try_accept_tick() {
   preparation_phase_ = StreamPhase::warming_up;
-  refused_tick_count_ = renderer_->try_accept_tick() ? 0 : refused_tick_count_ + 1;
+  refused_tick_count_ = renderer_->can_accept_tick() ? 0 : refused_tick_count_ + 1;
   if (frame_count_ > 0 && refused_tick_count_ >= refused_tick_count_max) {
     throw std::runtime_error(fmt::format("the renderer has completed no frame for {} ticks", refused_tick_count_));
   }

@@ -56,8 +56,10 @@ class FramePipeline {
     frame.role = record_.role;
     frame.is_rate_limited = record_.frame_rate_max < ticks_per_second;
     frame.is_established = frame_count_ > 0 || (record_.is_recovery && !record_.is_on_trial);
-    // The tick waits for a frame buffer, and is refused shortly before it would be skipped.
-    if (renderer_ && renderer_->are_buffers_full() && frame.deadline != never) {
+    const bool is_tick_deferred = is_deferred(frame.tick);
+    context_.has_deferred_frames |= is_tick_deferred;
+    // The tick waits for its renderer or for older sessions, and is refused shortly before it would be skipped.
+    if (renderer_ && (renderer_->are_buffers_full() || is_tick_deferred) && frame.deadline != never) {
       frame.has_pose = false;
       frame.deadline += schedule_.get_lateness_max() / 2;
     }
@@ -71,6 +73,11 @@ class FramePipeline {
   [[nodiscard]] bool try_submit_frame(TimePoint now, Tick tick, Duration wait_time);
   /// Returns false while the renderer is behind. Throws std::runtime_error once it counts as hung.
   [[nodiscard]] bool try_accept_tick();
+  /// See assign_frame_credits().
+  [[nodiscard]] bool is_deferred(Tick tick) const {
+    return record_.frame_credit == FrameCredit::none && can_defer_tick(tick);
+  }
+  [[nodiscard]] bool can_defer_tick(Tick tick) const;
   [[nodiscard]] std::uint32_t count_missing_warmup_ticks() const;
   /// Passes the ticks between the renderer's previous scene and scene to Renderer::advance, so that its temporal state
   /// does not depend on the frame rate.

@@ -16,6 +16,17 @@ enum class InstanceState : std::uint8_t {
   ended,
 };
 
+/// The state of an instance's pooled renderer.
+struct alignas(4) RendererBacklog {
+  std::uint8_t in_flight_count = 0;
+  /// The latency for which the client's requests allow. Beyond a tick, a rise of it does not count.
+  std::uint8_t expected_latency_ms = 0;
+  bool was_last_frame_late = false;
+};
+
+/// How many frames a worker may submit to a pooled renderer until the RendererPool's next poll.
+enum class FrameCredit : std::uint8_t { unlimited, one, none };
+
 /// The part of an instance that its worker and the site's InstanceTable share. Either side may end the instance.
 struct InstanceRecord {
   /// Constant once the worker has the record.
@@ -54,6 +65,9 @@ struct InstanceRecord {
   std::atomic<std::uint32_t> load_delay_ms = 0;
   /// See StreamStatus. It starts at the median of the site.
   std::atomic<std::uint8_t> render_latency_ms = 0;
+  /// These two are the input and the output of assign_frame_credits().
+  std::atomic<RendererBacklog> backlog;
+  std::atomic<FrameCredit> frame_credit = FrameCredit::unlimited;
   std::shared_ptr<RendererSlot> renderer_slot;
 
   /// Returns false if the instance has ended. A grant and a drop exclude each other.

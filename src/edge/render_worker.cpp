@@ -225,6 +225,12 @@ std::size_t RenderWorker::poll(TimePoint now, std::size_t frame_count_max, Rende
     std::ignore = limits.measure_send_queue();
   }
 
+  if (std::exchange(context_.has_deferred_frames, false)) {
+    for (std::size_t index = 0; index < instances_.size(); ++index) {
+      queue_.set_pending_frame(index, instances_[index]->get_pending_frame());
+    }
+  }
+
   std::size_t frame_count = 0;
   const Duration expected_delay =
       now - pacing_time_ < tick_period ? 2 * context_.poll_interval : context_.get_send_queue_time(now);

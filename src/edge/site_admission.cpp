@@ -229,7 +229,7 @@ void SiteAdmission::excuse_feed_outage(TimePoint now, LoadSample& sample) {
     feed_lag_time_ = now;
   }
   if (now - feed_lag_time_ < feed_settling_time) {
-    sample.work.missed_tick_count = sample.renderer_work.missed_tick_count = sample.host.receive_drop_count = 0;
+    sample.work.missed_tick_count = sample.host.receive_drop_count = 0;
   }
 }
 
@@ -266,7 +266,6 @@ void SiteAdmission::regulate_load(TimePoint now, LoadSample sample) {
   InstanceTable& table = site_.table;
   if (site_.renderer_pool != nullptr) {
     sample.renderer_work = site_.renderer_pool->take_work();
-    sample.work.missed_tick_count += sample.renderer_work.missed_tick_count;
     estimator_.set_renderer_count_max(site_.renderer_pool->get_renderer_count_max());
   }
   if (find_delivery_failure(sample) == SlowCause::egress) {

@@ -8,6 +8,12 @@
 
 namespace twinrender {
 
+/// The time between two LoadSamples, and between two updates of the RendererPool.
+inline constexpr Duration edge_maintenance_interval = 50ms;
+/// Bounds the period of a CPU quota. Under one, only some samples have late frames, and a load is a mean over this
+/// time.
+inline constexpr Duration quota_period_max = 300ms;
+
 /// The work of one or all workers since their start, or during an interval.
 struct WorkTotals {
   Duration busy_time{};
@@ -69,8 +75,7 @@ struct RendererWork {
   /// The part of HostSample::cpu_time that has loaded, reset or destroyed renderers.
   Duration background_cpu_time{};
   Duration device_time{};
-  /// Ticks that renderers were too far behind to take, while most of them were behind.
-  std::uint64_t missed_tick_count = 0;
+  bool has_backlog = false;  ///< Sessions have deferred their frames. See assign_frame_credits().
 };
 
 /// All measurements of one interval.

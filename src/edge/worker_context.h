@@ -133,6 +133,8 @@ struct WorkerContext {
   bool has_room_for_second_renderings = false;  ///< As of the last poll.
   /// A Downlink may have shards that wait for their burst.
   bool has_paced_shards = false;
+  /// A tick in the FrameQueue may wait for a FrameCredit.
+  bool has_deferred_frames = false;
   EncodingPacer encoding_pacer{poll_interval};
   ReplayBudget replay_budget{poll_interval};
   /// An instance may have poses that replay_budget did not cover.

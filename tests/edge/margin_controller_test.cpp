@@ -46,13 +46,6 @@ TEST_F(MarginControl, limits_nobody_whose_frames_keep_their_margin) {
   EXPECT_EQ(count_limited_instances(), 0U);
 }
 
-TEST_F(MarginControl, limits_at_once_if_frames_queue_within_the_renderers) {
-  demand = {.instance_count = 40, .capacity = 30, .excess_count = 12, .are_renderers_behind = true};
-  record_periods(2, sample_interval, 50);
-  EXPECT_EQ(count_limited_instances(), 20U);
-  EXPECT_EQ(controller.get_departure_count(), 0U);
-}
-
 TEST_F(MarginControl, ends_a_limit_within_1200_ms_of_the_capacity_returning) {
   demand = {.instance_count = 40, .capacity = 30};
   record_periods(20, 100ms, 50);

@@ -1,6 +1,5 @@
 // Frames that complete after their tick, and the resources that their renderers report.
 #include "renderers/engine_fixture.h"
-#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -112,12 +111,42 @@ TEST_F(StolenTime, lowers_the_capacity_of_pooled_renderers_while_it_lasts) {
   EXPECT_EQ(count_unaffected_players(1s), 6);
 }
 
-TEST_F(StolenTime, known_issue_leaves_a_third_of_the_sessions_unaffected_without_a_neighbor) {
+TEST_F(StolenTime, leaves_a_third_of_the_sessions_unaffected_without_a_neighbor) {
   start_engines();
   core_count = 1.2;
   cluster->advance_time(3s);
-  const std::int64_t unaffected_count = count_unaffected_players(1s);
-  EXPECT_KNOWN_FAILURE(EXPECT_GE(unaffected_count, 6 / 3));
+  EXPECT_GE(count_unaffected_players(1s), 6 / 3);
+}
+
+TEST_F(StolenTime, costs_only_the_newest_sessions_and_only_while_it_lasts) {
+  start_engines();
+  for (int burst = 0; burst < 5; ++burst) {
+    core_count = 1.2;
+    cluster->advance_time(500ms);
+    EXPECT_GE(count_unaffected_players(1s), 6 / 3) << "burst=" << burst;
+    core_count = 2;
+    cluster->advance_time(200ms);
+    EXPECT_EQ(count_unaffected_players(1s), 6) << "burst=" << burst;
+  }
+}
+
+TEST_F(AsyncFrames, a_rise_of_every_latency_without_a_shared_bottleneck_defers_no_frame) {
+  frame_latency = 3ms;
+  start_with_players(1, 8);
+  frame_latency = 15ms;
+  cluster->advance_time(500ms);
+  EXPECT_EQ(count_unaffected_players(2s), 8);
+}
+
+TEST_F(AsyncFrames, a_slow_renderer_defers_no_frame_of_another_whose_latency_varies) {
+  frame_hook = [this, slow_id = EntityId{}](const RenderRequest& request, auto&&...) mutable {
+    slow_id = slow_id != 0 ? slow_id : request.scene.avatar->id;
+    const bool is_slow = request.scene.avatar->id == slow_id && cluster->get_time() > 12s;
+    frame_latency = is_slow ? 70ms : (request.scene.tick + request.scene.avatar->id) % 8 == 0 ? 7ms : 2ms;
+    return true;
+  };
+  start_with_players(1, 6);
+  EXPECT_EQ(count_unaffected_players(5s), 5);
 }
 
 TEST_F(AsyncFrames, a_burst_of_due_ticks_waits_for_the_renderer_while_it_has_slack) {

@@ -78,10 +78,7 @@ std::uint32_t AdmissionPolicy::get_spare_count(TimePoint now, AttemptKind kind, 
       std::min(get_limit(priority), kind == AttemptKind::recovery ? capacity_.recovery_ramp_instance_count_max
                                                                   : capacity_.ramp_instance_count_max);
   if (kind == AttemptKind::join) {
-    const double join_count_max = priority == AdmissionPriority::overflow_join
-                                      ? capacity_.overflow_join_instance_count_max
-                                      : capacity_.join_instance_count_max;
-    limit = static_cast<std::size_t>(std::min(static_cast<double>(limit), join_count_max));
+    limit = static_cast<std::size_t>(std::min(static_cast<double>(limit), capacity_.join_instance_count_max));
   }
   // Only frames correct an overestimated cost, so an empty site has room for an instance of either kind.
   if (limit > 0 && pool_.get_reservation_count() == 0) {

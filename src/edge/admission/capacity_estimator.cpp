@@ -86,7 +86,8 @@ CapacityEstimate CapacityEstimator::get_estimate() const {
         std::pair{"device", &device_time_}, std::pair{"egress", &egress_}}) {
     const bool is_quota = resource == &cpu_time_ && stated_core_count_ < worker_count_;
     const double peak_count = resource->get_peak_cost_instance_count_max() * (is_quota ? quota_arrival_share : 1);
-    const double count = resource->get_instance_count_max();
+    const double count = resource == &cpu_time_ && are_cores_saturated_ ? resource->get_saturated_instance_count_max()
+                                                                        : resource->get_instance_count_max();
     estimate.overload_instance_count_max =
         std::min(estimate.overload_instance_count_max, resource->get_overload_instance_count_max());
     if (limit_instance_count(count) < estimate.instance_count_max) {
@@ -104,13 +105,8 @@ CapacityEstimate CapacityEstimator::get_estimate() const {
     estimate.limit_name = "memory";
   }
   if (is_enabled_) {
-    estimate.optional_instance_count_max =
-        std::min(worker_time_.get_burst_cost_instance_count_max(), cpu_time_.get_burst_cost_instance_count_max());
-    estimate.overflow_join_instance_count_max = std::min(
-        {worker_time_.get_resident_cost_instance_count_max(), cpu_time_.get_resident_cost_instance_count_max(),
-         worker_time_.get_unmeasured_cost_instance_count_max(), cpu_time_.get_unmeasured_cost_instance_count_max()});
-    estimate.join_instance_count_max =
-        std::min(estimate.optional_instance_count_max, estimate.overflow_join_instance_count_max);
+    estimate.join_instance_count_max = estimate.optional_instance_count_max =
+        std::min(worker_time_.get_arrival_instance_count_max(), cpu_time_.get_arrival_instance_count_max());
   }
   return estimate;
 }

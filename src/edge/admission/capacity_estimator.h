@@ -30,9 +30,8 @@ struct CapacityEstimate {
   std::uint32_t recovery_ramp_instance_count_max = std::numeric_limits<std::uint32_t>::max();
   /// The same for handovers from a site without pressure, whose players can wait.
   double optional_instance_count_max = std::numeric_limits<double>::infinity();
-  /// The same for joins, whose cost is not yet known, and for those that have found no room on any other site.
+  /// The same for joins, whose cost is not yet known.
   double join_instance_count_max = std::numeric_limits<double>::infinity();
-  double overflow_join_instance_count_max = std::numeric_limits<double>::infinity();
 };
 
 /// Returns the time of one frame before any has been measured.
@@ -47,6 +46,9 @@ class CapacityEstimator {
 
   /// allowed_core_count is CpuSupply::get_allowance().
   void record_sample(const LoadSample& sample, double allowed_core_count = HostSample{}.core_count);
+  /// While are_saturated, the capacity is what the received CPU time carries. That lowers no frame rate, which would
+  /// hide the end of the saturation.
+  void set_cores_saturated(bool are_saturated) { are_cores_saturated_ = are_saturated; }
   /// See RendererPool::get_renderer_count_max().
   void set_renderer_count_max(double count) { renderer_count_max_ = count; }
   /// Returns true if the link's measured speed limited the capacity and was discarded.
@@ -81,6 +83,7 @@ class CapacityEstimator {
   ResourceEstimator gateway_time_;
   /// Of the process and the sessions' renderers outside it, without the pool's loads.
   ResourceEstimator cpu_time_;
+  bool are_cores_saturated_ = false;
   ResourceEstimator device_time_;
   double renderer_count_max_ = std::numeric_limits<double>::infinity();
   double stated_core_count_ = HostSample{}.core_count;

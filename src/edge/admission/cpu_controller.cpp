@@ -45,14 +45,14 @@ void CpuController::measure_capacity(TimePoint now, const LoadSample& sample) {
       {pool_.get_reservation_count(), get_session_load(), edge_.get_frame_rate_limit().instance_count > 0});
   // A worker's wall-clock time shows stolen time and shared cores, but a renderer's CPU time does not. Far below the
   // stated supply, fewer sessions would not make the renderers faster.
-  if (sample.renderer_work.missed_tick_count > 0 && edge_.is_late() && edge_.is_overload_lasting() &&
-      estimator_.get_cpu_time().get_load() > low_load_share * stated_core_count_) {
-    supply_.record_saturation(now);
-  }
+  backlog_time_ = sample.renderer_work.has_backlog ? now : backlog_time_;
+  estimator_.set_cores_saturated(now - backlog_time_ <= quota_period_max && edge_.has_recent_failure(now) &&
+                                 edge_.is_overload_lasting() &&
+                                 estimator_.get_cpu_time().get_load() > low_load_share * stated_core_count_);
   if (had_limit && !supply_.has_limit()) {
     edge_.discard_capacity_history();
   }
-  estimator_.record_sample(sample, supply_.is_trial_paced() ? stated_core_count_ : supply_.get_allowance());
+  estimator_.record_sample(sample, supply_.is_trial_running() ? stated_core_count_ : supply_.get_allowance());
   for (std::size_t index = 0; workers_.size() > 1 && index < workers_.size(); ++index) {
     regulate_worker(now, sample, index);
   }
@@ -90,23 +90,16 @@ double CpuController::update_worker_capacities() {
   return settings_.is_admission_enabled ? std::min(placeable_count, unlimited_count) : unlimited_count;
 }
 
-void CpuController::regulate_load(TimePoint now, const LoadSample& sample, Demand demand) {
-  demand.are_renderers_behind = sample.renderer_work.missed_tick_count > 0;
-  // Stolen time comes in bursts, and frame rates that outlast one cost more refreshes than they save. So a limit
-  // without periodic stalls only refuses and sheds sessions.
-  if (supply_.has_limit() && std::isinf(supply_.get_paced_core_count(now)) && !supply_.are_stalls_persistent(now) &&
-      estimator_.get_estimate().limit_name == "cpu") {
-    demand.capacity *= stated_core_count_ / supply_.get_allowance();
-  }
+void CpuController::regulate_load(TimePoint now, const LoadSample& sample, const Demand& demand) {
   // A trial changes nothing for the other sessions.
-  if (supply_.get_trial_state() != TrialState::running) {
+  if (!supply_.is_trial_running()) {
     edge_.record_sample(now, sample, demand);
   }
 }
 
 void CpuController::configure_pacer(TimePoint now, CpuPacer& pacer) const {
   const double quota = std::min(paced_quota_ratio * stated_core_count_, supply_.get_paced_core_count(now));
-  const bool should_pace = (quota >= paced_quota_ratio * paced_quota_min || supply_.is_trial_paced()) &&
+  const bool should_pace = (quota >= paced_quota_ratio * paced_quota_min || supply_.is_trial_running()) &&
                            quota < paced_quota_ratio * static_cast<double>(workers_.size());
   pacer.set_limit(should_pace ? quota : HostSample{}.core_count, estimator_.get_cpu_time().get_frame_cost());
 }

@@ -24,7 +24,7 @@ class CpuController {
   /// Passes each worker's capacity to the ReservationPool, and returns how many instances all workers can place.
   [[nodiscard]] double update_worker_capacities();
   /// demand is that of the whole edge.
-  void regulate_load(TimePoint now, const LoadSample& sample, Demand demand);
+  void regulate_load(TimePoint now, const LoadSample& sample, const Demand& demand);
   /// See CpuSupply for these two.
   void request_trial(TimePoint now, AttemptKind kind) { supply_.start_trial(now, kind, get_session_load()); }
   void extend_trial(TimePoint now) { supply_.extend_trial(now); }
@@ -61,7 +61,8 @@ class CpuController {
   ReservationPool& pool_;
   CpuSupply supply_;
   double stated_core_count_ = HostSample{}.core_count;
-  Duration external_cpu_time_{};  ///< The total of RendererWork::external_cpu_time.
+  Duration external_cpu_time_{};           ///< The total of RendererWork::external_cpu_time.
+  TimePoint backlog_time_ = distant_past;  ///< Of the last sample with RendererWork::has_backlog.
   MarginController edge_;
   /// They get no samples on an edge with one worker, where edge_ applies.
   std::vector<Worker> workers_;

@@ -13,17 +13,14 @@ constexpr Duration long_stall_min = 20ms;
 constexpr int measuring_stall_count = 6;
 constexpr int confirming_stall_count = 3;
 constexpr std::size_t stall_count_max = 64;
-/// Bounds a quota's period. A load is the mean over this time.
-constexpr Duration load_window = 300ms;
 /// A load that stays above this ratio of the limit disproves it.
-constexpr double disproof_ratio = 1.07;
+constexpr double disproof_ratio = 1.06;
 /// Lets sessions exceed disproof_ratio, although admission keeps headroom within the allowance.
-constexpr double allowance_ratio_max = 1.2;
+constexpr double allowance_ratio_max = 1.17;
 /// The allowance takes this long to reach its maximum, so that it exceeds a quota only slightly before that shows.
 constexpr Duration growth_time = 6s;
-/// A failed trial may cost each session a refresh, so the first ones double the interval to the next.
-constexpr Duration trial_interval_min = 10s;
-constexpr int trial_doubling_count_max = 2;
+/// A failed trial may cost each session a part of a refresh.
+constexpr Duration trial_interval = 8s;
 /// A handover can wait, so it tests only a limit that has not shown for this long.
 constexpr Duration handover_trial_interval = 180s;
 
@@ -57,7 +54,7 @@ void CpuSupply::record_stall(const Stall& stall, bool is_late) {
   if (stalls_.size() > stall_count_max) {
     stalls_.pop_front();
   }
-  if (stall.length >= long_stall_min && interval > Duration{} && interval <= load_window &&
+  if (stall.length >= long_stall_min && interval > Duration{} && interval <= quota_period_max &&
       (is_late || limit_ || are_stalls_persistent(stall.end_time))) {
     if (const StallSeries series = find_series(interval, long_stall_min); series.stall_count >= measuring_stall_count) {
       set_limit(stall.end_time, series.load, series.period);
@@ -71,7 +68,7 @@ void CpuSupply::record_stall(const Stall& stall, bool is_late) {
       return;
     }
   }
-  if (limit_ && limit_->period > Duration{}) {
+  if (limit_) {
     // Random stalls form such a series now and then, at any load.
     const StallSeries series = find_series(limit_->period, default_edge_poll_interval / 2);
     if (series.stall_count >= confirming_stall_count && disproof_ratio * series.load > limit_->core_count) {
@@ -80,20 +77,15 @@ void CpuSupply::record_stall(const Stall& stall, bool is_late) {
   }
 }
 
-void CpuSupply::record_saturation(TimePoint now) {
-  set_limit(now, get_recent_load(), limit_ ? limit_->period : Duration{});
-}
-
 void CpuSupply::set_limit(TimePoint now, double core_count, Duration period) {
   limit_ = limit_.value_or(Limit{});
   limit_->core_count = core_count;
   allowance_ = paced_quota_ratio * core_count;
   limit_->time = limit_->fitting_time = now;
   limit_->period = period;
-  if (trial_state_ == TrialState::running) {
+  if (is_trial_running()) {
     trial_state_ = TrialState::failed;
-    limit_->next_trial_time =
-        now + trial_interval_min * (1U << std::min(limit_->failed_trial_count++, trial_doubling_count_max));
+    limit_->next_trial_time = now + trial_interval;
   }
 }
 
@@ -107,12 +99,12 @@ double CpuSupply::get_recent_load() const {
   Duration time{};
   Duration cpu_time{};
   for (const auto& [interval, used_time] : usage_ | std::views::reverse) {
-    if (time < load_window) {
+    if (time < quota_period_max) {
       time += interval;
       cpu_time += used_time;
     }
   }
-  return to_seconds(cpu_time) / to_seconds(std::max(time, load_window));
+  return to_seconds(cpu_time) / to_seconds(std::max(time, quota_period_max));
 }
 
 double CpuSupply::get_allowance_max(double session_load) const {
@@ -122,7 +114,7 @@ double CpuSupply::get_allowance_max(double session_load) const {
 
 void CpuSupply::record_sample(TimePoint now, Duration interval, Duration cpu_time, const SessionLoad& sessions) {
   usage_.emplace_back(interval, cpu_time);
-  if (std::ssize(usage_) > count_ticks(load_window)) {
+  if (std::ssize(usage_) > count_ticks(quota_period_max)) {
     usage_.pop_front();
   }
   if (!limit_) {
@@ -131,7 +123,7 @@ void CpuSupply::record_sample(TimePoint now, Duration interval, Duration cpu_tim
   const double load = get_recent_load();
   // Between a quota's stalls, the load of a window exceeds the quota.
   limit_->fitting_time = load > disproof_ratio * limit_->core_count ? limit_->fitting_time : now;
-  if (now - limit_->fitting_time > std::max(limit_->period, load_window / 2)) {
+  if (now - limit_->fitting_time > std::max(limit_->period, quota_period_max / 2)) {
     discard_limit();
   } else if (trial_state_ == TrialState::running && now >= trial_end_time_) {
     // Arrivals that are too few to disprove the limit may still fit.
@@ -150,7 +142,7 @@ void CpuSupply::record_sample(TimePoint now, Duration interval, Duration cpu_tim
 
 void CpuSupply::start_trial(TimePoint now, AttemptKind kind, double session_load) {
   if (!limit_ || trial_state_ == TrialState::running || now < limit_->next_trial_time ||
-      now - limit_->time <= (kind == AttemptKind::handover ? handover_trial_interval : load_window)) {
+      now - limit_->time <= (kind == AttemptKind::handover ? handover_trial_interval : quota_period_max)) {
     return;
   }
   allowance_ = get_allowance_max(session_load);
@@ -160,18 +152,18 @@ void CpuSupply::start_trial(TimePoint now, AttemptKind kind, double session_load
 }
 
 void CpuSupply::extend_trial(TimePoint now) {
-  trial_end_time_ = std::min(now, trial_start_time_ + 2 * load_window) + 2 * load_window;
+  trial_end_time_ = std::min(now, trial_start_time_ + 2 * quota_period_max) + 2 * quota_period_max;
 }
 
 double CpuSupply::get_paced_core_count(TimePoint now) const {
-  if (!limit_ || limit_->period == Duration{} || are_stalls_persistent(now)) {
+  if (!limit_ || are_stalls_persistent(now)) {
     return std::numeric_limits<double>::infinity();
   }
   return paced_quota_ratio * std::max(allowance_, limit_->core_count);
 }
 
 bool CpuSupply::are_stalls_persistent(TimePoint now) const {
-  return now - persistent_stall_time_ <= load_window;
+  return now - persistent_stall_time_ <= quota_period_max;
 }
 
 }  // namespace twinrender

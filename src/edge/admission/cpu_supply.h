@@ -37,8 +37,6 @@ class CpuSupply {
   /// Measures a quota, which stalls a process at equal intervals. Contention for a core does not. is_late is true if
   /// frames have just lacked their deadline margin.
   void record_stall(const Stall& stall, bool is_late);
-  /// Takes the recent load as the limit.
-  void record_saturation(TimePoint now);
   /// cpu_time includes the renderers' processes.
   void record_sample(TimePoint now, Duration interval, Duration cpu_time, const SessionLoad& sessions);
   /// Raises the allowance to what can disprove the limit, for a refused arrival, unless a test of it is too recent.
@@ -49,11 +47,8 @@ class CpuSupply {
 
   /// Returns the state of the latest trial.
   [[nodiscard]] TrialState get_trial_state() const { return trial_state_; }
-  /// True during a trial under a quota. Pacing then protects the other sessions, so any number of arrivals may take
-  /// part.
-  [[nodiscard]] bool is_trial_paced() const {
-    return trial_state_ == TrialState::running && limit_->period > Duration{};
-  }
+  /// Pacing protects the other sessions meanwhile, so any number of arrivals may take part.
+  [[nodiscard]] bool is_trial_running() const { return trial_state_ == TrialState::running; }
   /// Returns the cores to which frames are paced under a quota, or infinity.
   [[nodiscard]] double get_paced_core_count(TimePoint now) const;
   /// In cores. It is infinite without a measured limit.
@@ -69,9 +64,8 @@ class CpuSupply {
     double core_count = 0;
     TimePoint time;
     TimePoint fitting_time;  ///< When the load last agreed with core_count.
-    Duration period{};       ///< Of a quota, or 0.
+    Duration period{};
     TimePoint next_trial_time = distant_past;
-    int failed_trial_count = 0;
   };
   /// Stalls at equal intervals that end with the latest one.
   struct StallSeries {

@@ -9,8 +9,6 @@ namespace {
 
 /// The divisors of ticks_per_second, whose frames are evenly spaced, down to the least rate that a client requests.
 constexpr std::array<std::uint8_t, 8> frame_rates{30, 20, 15, 12, 10, 6, 5, 4};
-/// This ratio of the instances keeps the full rate, as far as that leaves the others this ratio of the capacity.
-constexpr double protected_ratio = 1.0 / 3;
 
 /// Shares frames_per_s among instance_count instances, at two adjacent frame_rates.
 FrameRateLimit distribute_frames(double frames_per_s, std::size_t instance_count) {
@@ -34,9 +32,9 @@ FrameRateLimit compute_frame_rate_limit(std::size_t instance_count, double capac
   }
   const double unlimited_count_max =
       (capacity * ticks_per_second - demand * frame_rates.back()) / (ticks_per_second - frame_rates.back());
-  const double unlimited_count_min = is_overadmitted
-                                         ? std::max(unlimited_count_max, 0.0)
-                                         : std::min(protected_ratio * demand, (1 - protected_ratio) * capacity);
+  const double unlimited_count_min =
+      is_overadmitted ? std::max(unlimited_count_max, 0.0)
+                      : std::min(protected_session_ratio * demand, (1 - protected_session_ratio) * capacity);
   const double unlimited_count = std::floor(std::max(2 * capacity - demand, unlimited_count_min));
   return distribute_frames((capacity - unlimited_count) * ticks_per_second,
                            instance_count - static_cast<std::size_t>(unlimited_count));

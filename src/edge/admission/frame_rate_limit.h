@@ -4,6 +4,10 @@
 
 namespace twinrender {
 
+/// In an overload, this ratio of the sessions keeps the full rate, as far as that leaves the others this ratio of the
+/// capacity.
+inline constexpr double protected_session_ratio = 1.0 / 3;
+
 /// The newest instance_count instances render at frame_rate, and all others at the full rate.
 struct FrameRateLimit {
   /// index counts from the newest instance.

@@ -3,8 +3,6 @@
 namespace twinrender {
 namespace {
 
-/// Failures are consecutive if they are at most this far apart. Under a quota, only some samples have late frames.
-constexpr Duration failure_gap_max = 300ms;
 /// A handover from an overloaded server may freeze and adds load, so a shorter overload moves nobody. The handovers
 /// still end within 3 s of its start.
 constexpr Duration lasting_overload_time = 1100ms;
@@ -24,7 +22,7 @@ Duration integrate_condition(Duration time, bool has_condition, Duration interva
 MarginController::MarginController() : capacity_(lasting_overload_time / 2) {}
 
 bool MarginController::has_recent_failure(TimePoint now) const {
-  return now - failure_time_ <= failure_gap_max;
+  return now - failure_time_ <= quota_period_max;
 }
 
 bool MarginController::is_overload_lasting() const {
@@ -49,7 +47,7 @@ void MarginController::record_sample(TimePoint now, const LoadSample& sample, co
     capacity_.reset();
   }
   capacity_.add_sample(now, demand.capacity);
-  if (is_limiting || (is_late_ && (is_overload_lasting() || demand.are_renderers_behind))) {
+  if (is_limiting || (is_late_ && is_overload_lasting())) {
     limit_ = compute_frame_rate_limit(demand.instance_count, capacity_.get_value(), demand.is_overadmitted);
   }
   evacuation_ratio_ = is_evacuating() && is_late_

@@ -14,8 +14,6 @@ struct Demand {
   std::size_t excess_count = 0;  ///< Of the instances that should leave if the overload lasts.
   /// The excess stems from arrivals that admission could not refuse, so the fewest of them bear it.
   bool is_overadmitted = false;
-  /// Frames queue within pooled renderers, where FrameQueue cannot choose the sessions that wait.
-  bool are_renderers_behind = false;
 };
 
 /// Restores the deadline margin of one worker, or of a whole edge. The longer frames lack it, the costlier the measure:

@@ -6,9 +6,6 @@ namespace twinrender {
 namespace {
 
 constexpr Duration peak_window = 20s;
-/// The cost of an arrival burst ends with it, so its peak lasts only briefly and counts up to burst_peak_ratio_max.
-constexpr Duration burst_peak_window = 1s;
-constexpr double burst_peak_ratio_max = 1.25;
 constexpr Duration mean_time_constant = 5s;
 
 }  // namespace
@@ -26,12 +23,8 @@ ResourceEstimator::ResourceEstimator(double expected_frame_cost, double supply, 
       frame_cost_(expected_frame_cost),
       mean_frame_cost_(expected_frame_cost),
       peak_tick_cost_(peak_window),
-      burst_peak_tick_cost_(burst_peak_window),
-      lasting_burst_peak_tick_cost_(peak_window),
-      resident_burst_peak_tick_cost_(peak_window) {
-  resident_burst_peak_tick_cost_.add_sample(measured_time_, 0);
-  lasting_burst_peak_tick_cost_.add_sample(measured_time_, 0);
-  burst_peak_tick_cost_.add_sample(measured_time_, 0);
+      arrival_peak_tick_cost_(peak_window) {
+  arrival_peak_tick_cost_.add_sample(measured_time_, 0);
   peak_tick_cost_.add_sample(measured_time_, 0);
 }
 
@@ -64,35 +57,30 @@ void ResourceEstimator::record_usage(const LoadSample& sample, double amount, do
                            : session_amount / static_cast<double>(std::max(work.frame_count, work.tick_count));
   }
   loaded_tick_cost_.add_sample(loaded_tick_cost);
-  burst_peak_tick_cost_.add_sample(measured_time_, loaded_tick_cost_.get_value());
   peak_tick_cost_.add_sample(measured_time_, sample.has_arrival_burst ? 0 : loaded_tick_cost_.get_value());
-  const double burst_tick_cost = sample.has_arrival_burst ? loaded_tick_cost_.get_value() : 0;
-  lasting_burst_peak_tick_cost_.add_sample(measured_time_, burst_tick_cost);
   const double ticks_per_s = static_cast<double>(work.tick_count) / to_seconds(interval);
   measured_instance_count_.add_sample(ticks_per_s / ticks_per_second);
-  resident_ticks_per_s_ = sample.has_arrival_burst ? resident_ticks_per_s_ : ticks_per_s;
-  resident_burst_peak_tick_cost_.add_sample(measured_time_,
-                                            ticks_per_s < 2 * resident_ticks_per_s_ ? burst_tick_cost : 0);
+  settled_ticks_per_s_ = sample.has_arrival_burst ? settled_ticks_per_s_ : ticks_per_s;
+  // The peak of a burst that has more than doubled the instances is mostly the cost of their start.
+  arrival_peak_tick_cost_.add_sample(measured_time_, sample.has_arrival_burst && ticks_per_s < 2 * settled_ticks_per_s_
+                                                         ? loaded_tick_cost_.get_value()
+                                                         : 0);
 }
 
 double ResourceEstimator::get_peak_cost_instance_count_max() const {
-  return count_instances(
-      std::max(std::min(peak_tick_cost_.get_value(), get_frame_cost() / low_load_share),
-               std::min(burst_peak_tick_cost_.get_value(), get_frame_cost() * burst_peak_ratio_max)));
+  return count_peak_instances(peak_tick_cost_.get_value());
 }
 
-double ResourceEstimator::get_burst_cost_instance_count_max() const {
-  return count_instances(std::min(lasting_burst_peak_tick_cost_.get_value(), get_frame_cost() / low_load_share));
-}
-
-double ResourceEstimator::get_resident_cost_instance_count_max() const {
-  return count_instances(std::min(resident_burst_peak_tick_cost_.get_value(), get_frame_cost() / low_load_share));
-}
-
-double ResourceEstimator::get_unmeasured_cost_instance_count_max() const {
+double ResourceEstimator::get_arrival_instance_count_max() const {
+  // The whole supply must suffice if the cost doubles for the measured instances or the others, whichever are fewer.
   const double count_max = get_instance_count_max() / utilization_max_;
   const double measured_count = measured_instance_count_.get_value();
-  return count_max - std::clamp((count_max - measured_count) / 2, 0.0, measured_count);
+  return std::min(count_max - std::clamp((count_max - measured_count) / 2, 0.0, measured_count),
+                  count_peak_instances(arrival_peak_tick_cost_.get_value()));
+}
+
+double ResourceEstimator::count_peak_instances(double peak_cost) const {
+  return count_instances(std::min(peak_cost, get_frame_cost() / low_load_share));
 }
 
 double ResourceEstimator::count_instances(double frame_cost) const {

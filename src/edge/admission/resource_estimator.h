@@ -30,14 +30,13 @@ class ResourceEstimator {
   /// These three are at least 1, and may be infinite.
   [[nodiscard]] double get_instance_count_max() const { return count_instances(get_frame_cost()); }
   [[nodiscard]] double get_mean_cost_instance_count_max() const { return count_instances(mean_frame_cost_); }
+  /// If the present load is all that the resource supplies.
+  [[nodiscard]] double get_saturated_instance_count_max() const {
+    return std::max(1.0, get_instance_count_max() * std::min(utilization_max_ * get_load() / load_max_, 1.0));
+  }
   [[nodiscard]] double get_peak_cost_instance_count_max() const;
-  /// At the peak cost of a recent arrival burst, which stands for the peak of those sessions until that is measured.
-  [[nodiscard]] double get_burst_cost_instance_count_max() const;
-  /// The same without the bursts that more than doubled the instances, whose peak is mostly the cost of their start.
-  [[nodiscard]] double get_resident_cost_instance_count_max() const;
-  /// The whole supply carries these if the cost doubles for the measured instances or for the others, whichever are
-  /// fewer.
-  [[nodiscard]] double get_unmeasured_cost_instance_count_max() const;
+  /// Allows for sessions whose cost is not yet measured. The peak of a recent arrival burst stands for theirs.
+  [[nodiscard]] double get_arrival_instance_count_max() const;
   /// See CapacityEstimate::overload_instance_count_max.
   [[nodiscard]] double get_overload_instance_count_max() const {
     return get_instance_count_max() * std::midpoint(1.0, 1 / utilization_max_);
@@ -60,6 +59,7 @@ class ResourceEstimator {
   };
 
   [[nodiscard]] double count_instances(double frame_cost) const;
+  [[nodiscard]] double count_peak_instances(double peak_cost) const;
 
   double expected_frame_cost_;
   double utilization_max_;
@@ -76,10 +76,8 @@ class ResourceEstimator {
   /// Each sample is 0 at a low load.
   MedianFilter loaded_tick_cost_{0};
   WindowedExtremum<double, std::greater<>> peak_tick_cost_;
-  WindowedExtremum<double, std::greater<>> burst_peak_tick_cost_;
-  WindowedExtremum<double, std::greater<>> lasting_burst_peak_tick_cost_;
-  WindowedExtremum<double, std::greater<>> resident_burst_peak_tick_cost_;
-  double resident_ticks_per_s_ = 0;  ///< In the last sample without an arrival burst.
+  WindowedExtremum<double, std::greater<>> arrival_peak_tick_cost_;
+  double settled_ticks_per_s_ = 0;  ///< In the last sample without an arrival burst.
   TimePoint measured_time_;
 };
 

@@ -58,7 +58,11 @@ void InstanceRenderer::submit_frame(TimePoint now, Scene scene, const FrameHeade
   add_eyes(scene);
   if (!inline_renderer_) {
     context_.encoding_pacer.record_submission(now);
-    ++in_flight_count_;
+    RendererBacklog backlog = record_.backlog;
+    backlog.in_flight_count = ++in_flight_count_;
+    record_.backlog = backlog;
+    FrameCredit credit = FrameCredit::one;
+    record_.frame_credit.compare_exchange_strong(credit, FrameCredit::none);
     slot_->queue_frame(now, scene, header, needs);
     return;
   }
@@ -83,8 +87,13 @@ std::optional<CompletedFrame> InstanceRenderer::take_completed_frame(TimePoint n
   }
   std::optional<CompletedFrame> frame = slot_->take_completed_frame();
   if (frame) {
-    --in_flight_count_;
-    record_.render_latency_ms = context_.render_latency_ms = latency_.add_sample(now - frame->submission_time);
+    const Duration latency = now - frame->submission_time;
+    record_.render_latency_ms = context_.render_latency_ms = latency_.add_sample(latency);
+    latency_min_ = std::min(latency_min_, latency);
+    const Duration expected_latency =
+        std::min<Duration>(context_.render_latency_ms * 1ms, std::max<Duration>(latency_min_, tick_period));
+    record_.backlog = {--in_flight_count_, to_saturated_ms(expected_latency),
+                       latency > expected_latency + context_.poll_interval};
   }
   return frame;
 }

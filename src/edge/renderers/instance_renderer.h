@@ -36,7 +36,7 @@ class InstanceRenderer {
   /// True if a further frame leaves a buffer, and room in the queue, for the next tick.
   [[nodiscard]] bool has_spare_buffer() const { return in_flight_count_ + 1U < frames_in_flight_max && can_advance(); }
   /// Returns false if the renderer cannot take another live tick yet.
-  [[nodiscard]] bool try_accept_tick() { return inline_renderer_ || slot_->try_accept_tick(); }
+  [[nodiscard]] bool can_accept_tick() const { return !are_buffers_full() && can_advance(); }
   /// take_completed_frame() returns header with the image.
   void submit_frame(TimePoint now, Scene scene, const FrameHeader& header, FrameNeeds needs);
   [[nodiscard]] std::optional<CompletedFrame> take_completed_frame(TimePoint now);
@@ -50,6 +50,7 @@ class InstanceRenderer {
   std::unique_ptr<Renderer> inline_renderer_;
   RendererSlot* slot_ = nullptr;  ///< That of record_, once attached.
   LatencyMeter latency_;
+  Duration latency_min_ = Duration::max();
   std::uint8_t in_flight_count_ = 0;  ///< Of the frames that take_completed_frame() has yet to return.
 };
 

@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
+#include "edge/work_totals.h"
+
 namespace twinrender {
 namespace {
 
 /// Allows for a stall of the machine during a short load.
 constexpr Duration overdue_margin = 1s;
-/// The pool notices the end of a load at least this often, and starts the next only then.
-constexpr Duration load_time_resolution = 50ms;
 /// Bounds the threads that one poll starts.
 constexpr double concurrent_load_count_max = 64;
 
@@ -33,8 +33,9 @@ std::size_t LoadEstimator::count_concurrent_loads(double spare_core_count) const
   if (!load_time_min_) {
     return 1;
   }
+  // The pool starts the next load only at its next update.
   const double cores_per_load =
-      to_seconds(std::max<Duration>(cpu_time_, 1ns)) / to_seconds(std::max(*load_time_min_, load_time_resolution));
+      to_seconds(std::max<Duration>(cpu_time_, 1ns)) / to_seconds(std::max(*load_time_min_, edge_maintenance_interval));
   return static_cast<std::size_t>(std::clamp(spare_core_count / cores_per_load, 1.0, concurrent_load_count_max));
 }
 

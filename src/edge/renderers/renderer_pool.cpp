@@ -2,13 +2,13 @@
 
 #include <system_error>
 
+#include "edge/renderers/frame_window.h"
+
 namespace twinrender {
 namespace {
 
 constexpr Duration failure_backoff_min = 100ms;
 constexpr Duration failure_backoff_max = 10s;
-/// A renderer counts as behind for this long after it has refused a tick.
-constexpr Duration refusal_memory = 1s;
 
 }  // namespace
 
@@ -28,17 +28,17 @@ std::size_t RendererPool::count_requests() const {
 
 double RendererPool::get_renderer_size() const {
   const std::uint64_t resident_growth = std::max(memory_.resident_bytes, base_resident_bytes_) - base_resident_bytes_;
-  const std::size_t loaded_count = std::max<std::size_t>(serving_count_ + ready_.size(), 1);
+  const std::size_t loaded_count = std::max<std::size_t>(serving_.size() + ready_.size(), 1);
   return std::max(static_cast<double>(memory_bytes_ + resident_growth) / static_cast<double>(loaded_count), 1.0);
 }
 
 double RendererPool::get_renderer_count_max() const {
-  return static_cast<double>(serving_count_ + ready_.size()) +
+  return static_cast<double>(serving_.size() + ready_.size()) +
          settings_.utilization_max * memory_.available_bytes / get_renderer_size();
 }
 
 std::size_t RendererPool::get_spare_target() const {
-  const std::size_t instance_count = serving_count_ + count_requests();
+  const std::size_t instance_count = serving_.size() + count_requests();
   // The spare renderers take at most half of the memory that the sessions leave.
   const double memory_count_max = (get_renderer_count_max() - static_cast<double>(instance_count)) / 2;
   const std::size_t count_max =
@@ -72,7 +72,7 @@ void RendererPool::assign_renderers(AttemptKind kind, std::size_t retained_count
     requests.pop_front();
     entry.record->renderer_slot = entry.slot;
     entry.record->has_renderer_slot = true;
-    ++serving_count_;
+    serving_.push_back(entry.record.get());
   }
 }
 
@@ -105,9 +105,17 @@ void RendererPool::update(TimePoint now, const PoolLimits& limits, EdgeHost& hos
   }
 }
 
+void RendererPool::regulate_backlog(TimePoint now) {
+  // A worker that polls at each arrival would repeat this for every datagram.
+  if (now - backlog_time_ >= settings_.poll_interval / 4) {
+    backlog_time_ = now;
+    work_.has_backlog |= assign_frame_credits(serving_);
+  }
+}
+
 bool RendererPool::update_entry(TimePoint now, Duration timeout, Entry& entry) {
   const SlotStatus status = entry.slot->get_status();
-  measure_entry(now, entry, status);
+  measure_entry(entry, status);
   const Duration elapsed_time = now - entry.stage_time;
   if (entry.stage == Stage::serving) {
     if (entry.record->is_renderer_released) {
@@ -143,19 +151,15 @@ bool RendererPool::update_entry(TimePoint now, Duration timeout, Entry& entry) {
   return true;
 }
 
-void RendererPool::measure_entry(TimePoint now, Entry& entry, const SlotStatus& status) {
+void RendererPool::measure_entry(Entry& entry, const SlotStatus& status) {
   // A renderer's own report may include the processes that the host measures.
   const MeasuredUsage measured = entry.executor->get_usage();
   const RendererUsage usage{std::max({entry.usage.cpu_time, status.usage.cpu_time, measured.child_cpu_time}),
                             status.usage.device_time, std::max(status.usage.memory_bytes, measured.child_memory_bytes)};
   const RendererUsage previous = std::exchange(entry.usage, usage);
-  const std::uint64_t refused_count =
-      status.refused_tick_count - std::exchange(entry.refused_tick_count, status.refused_tick_count);
   if (entry.stage == Stage::serving) {
     work_.external_cpu_time += usage.cpu_time - previous.cpu_time;
     work_.device_time += usage.device_time - previous.device_time;
-    refused_tick_count_ += refused_count;
-    entry.refusal_time = refused_count > 0 ? now : entry.refusal_time;
   } else if (entry.stage != Stage::ready) {
     const Duration cpu_time = std::max(entry.executor->read_cpu_time(), entry.thread_cpu_time);
     work_.background_cpu_time += cpu_time - std::exchange(entry.thread_cpu_time, cpu_time);
@@ -163,8 +167,8 @@ void RendererPool::measure_entry(TimePoint now, Entry& entry, const SlotStatus& 
 }
 
 void RendererPool::recycle_renderer(TimePoint now, Entry& entry, const SlotStatus& status) {
+  std::erase(serving_, entry.record.get());
   const bool has_stream_failed = std::exchange(entry.record, nullptr)->has_renderer_failed;
-  --serving_count_;
   entry.thread_cpu_time = entry.executor->read_cpu_time();
   // The pool refills as soon as it assigns, so only a bound above its target lets it reuse a renderer.
   const bool is_needed = count_spares() < count_requests() + get_spare_target() + get_reserve();
@@ -215,7 +219,6 @@ void RendererPool::handle_load_failure(TimePoint now, const std::string& message
 void RendererPool::count_entries(TimePoint now) {
   pending_times_.clear();
   overdue_count_ = overdue_load_count_ = memory_bytes_ = 0;
-  std::size_t behind_count = 0;
   std::vector<std::uint8_t> latencies_ms;
   for (const Entry& entry : entries_) {
     if (entry.is_overdue) {
@@ -227,7 +230,6 @@ void RendererPool::count_entries(TimePoint now) {
       memory_bytes_ += entry.usage.memory_bytes;
     }
     if (entry.stage == Stage::serving) {
-      behind_count += entry.refusal_time > now - refusal_memory ? 1 : 0;
       latencies_ms.push_back(entry.record->render_latency_ms);
     }
   }
@@ -237,11 +239,6 @@ void RendererPool::count_entries(TimePoint now) {
     render_latency_ms_ = *median;
   }
   std::ranges::sort(pending_times_, std::greater{});
-  // One slow renderer is the matter of its own session. If most are behind, the machine is too slow.
-  if (const std::uint64_t count = std::exchange(refused_tick_count_, 0);
-      behind_count > std::max<std::size_t>(serving_count_ / 2, 1)) {
-    work_.missed_tick_count += count;
-  }
 }
 
 void RendererPool::start_loads(TimePoint now, EdgeHost& host) {
@@ -253,7 +250,7 @@ void RendererPool::start_loads(TimePoint now, EdgeHost& host) {
   const std::size_t concurrency = loads_.count_concurrent_loads(limits_.spare_core_count);
   // A game may have resources for only max_sessions renderers, so one that is being destroyed still counts.
   const std::size_t entry_count_max =
-      overdue_count_ + std::max<std::size_t>({settings_.max_sessions, serving_count_ + count_requests(), 1});
+      overdue_count_ + std::max<std::size_t>({settings_.max_sessions, serving_.size() + count_requests(), 1});
   while (count_spares() < target && entries_.size() < entry_count_max &&
          (pending_times_.empty() || pending_times_.size() + overdue_load_count_ < concurrency)) {
     base_resident_bytes_ = loads_.has_measurement() ? base_resident_bytes_ : memory_.resident_bytes;

@@ -32,6 +32,8 @@ class RendererPool {
   void request_renderer(std::shared_ptr<InstanceRecord> record, AttemptKind kind);
   /// Collects, assigns and loads renderers. Call it once per LoadSample, and at each poll while has_requests().
   void update(TimePoint now, const PoolLimits& limits, EdgeHost& host);
+  /// See assign_frame_credits(). Call it at each poll.
+  void regulate_backlog(TimePoint now);
 
   [[nodiscard]] bool has_requests() const { return count_requests() > 0; }
   /// Returns how long a further request of kind would wait, or 0 if a renderer is ready for it.
@@ -60,8 +62,6 @@ class RendererPool {
     /// The totals at the last update.
     RendererUsage usage;
     Duration thread_cpu_time{};
-    std::uint64_t refused_tick_count = 0;
-    TimePoint refusal_time = distant_past;
   };
   using Requests = std::deque<std::shared_ptr<InstanceRecord>>;
   /// In the order of service.
@@ -81,7 +81,7 @@ class RendererPool {
 
   /// Returns false once entry is to be removed.
   bool update_entry(TimePoint now, Duration timeout, Entry& entry);
-  void measure_entry(TimePoint now, Entry& entry, const SlotStatus& status);
+  void measure_entry(Entry& entry, const SlotStatus& status);
   void recycle_renderer(TimePoint now, Entry& entry, const SlotStatus& status);
   void change_stage(TimePoint now, Entry& entry, Stage stage);
   void handle_load_failure(TimePoint now, const std::string& message);
@@ -98,12 +98,12 @@ class RendererPool {
   LoadEstimator loads_;
   std::list<Entry> entries_;
   std::vector<Entry*> ready_;
+  std::vector<InstanceRecord*> serving_;                 ///< Of the entries, oldest first.
   std::array<Requests, request_kinds.size()> requests_;  ///< By AttemptKind, oldest first.
 
   // These follow from entries_.
   /// The elapsed times of the loads and resets that are not overdue, in descending order.
   std::vector<Duration> pending_times_;
-  std::size_t serving_count_ = 0;
   std::size_t overdue_count_ = 0;
   std::size_t overdue_load_count_ = 0;
   std::uint64_t memory_bytes_ = 0;
@@ -112,7 +112,7 @@ class RendererPool {
   std::uint8_t render_latency_ms_ = tick_period / 1ms;
 
   RendererWork work_;
-  std::uint64_t refused_tick_count_ = 0;  ///< In the current update.
+  TimePoint backlog_time_ = distant_past;  ///< Of the last assignment of frame credits.
   /// HostMemory::resident_bytes before the first load.
   std::uint64_t base_resident_bytes_ = 0;
   /// After a failed load, spare renderers load one at a time, with this delay. It is 0 after a success.

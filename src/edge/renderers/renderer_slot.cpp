@@ -53,13 +53,6 @@ bool RendererSlot::can_queue_scene() const {
   return scenes_.size() < queued_scene_count_max;
 }
 
-bool RendererSlot::try_accept_tick() {
-  const std::scoped_lock lock(mutex_);
-  const bool has_room = scenes_.size() < queued_scene_count_max && queued_count_ - taken_count_ < buffers_.size();
-  status_.refused_tick_count += has_room ? 0 : 1;
-  return has_room;
-}
-
 void RendererSlot::queue_scene(const Scene& scene, bool is_frame) {
   QueuedScene copy{scene, *scene.avatar, {}, is_frame};
   copy.scene.avatar = nullptr;

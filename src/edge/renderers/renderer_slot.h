@@ -17,8 +17,6 @@ struct SlotStatus {
   bool has_failed = false;
   bool is_used = false;  ///< The renderer has had a scene since its load or reset.
   RendererUsage usage;
-  /// Counts the ticks that the renderer was too far behind to take.
-  std::uint64_t refused_tick_count = 0;
 };
 
 /// A copy of a scene that waits for the renderer's thread.
@@ -53,8 +51,6 @@ class RendererSlot final : public RendererListener {
   void attach_worker(Callback wake_worker);
   void detach_worker() { attach_worker(nullptr); }
   [[nodiscard]] bool can_queue_scene() const;
-  /// Returns false, and counts a refused tick, unless the queue and the frame buffers have room.
-  [[nodiscard]] bool try_accept_tick();
   void queue_advance(const Scene& scene);
   /// Requires fewer than frames_in_flight_max frames that take_completed_frame() has yet to return.
   void queue_frame(TimePoint now, const Scene& scene, const FrameHeader& header, FrameNeeds needs);
