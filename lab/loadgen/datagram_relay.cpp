@@ -5,6 +5,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
+#include <thread>
 
 #include "protocol/errors.h"
 #include "protocol/wire.h"
@@ -54,10 +56,12 @@ void BundleWriter::flush() {
 }
 
 RelayClient::RelayClient(const Address& local_relay)
-    : local_relay_(local_relay), socket_(Address{local_relay.ip, 0}, {.has_receive_times = true}) {}
+    : local_relay_(local_relay),
+      socket_(Address{local_relay.ip, 0}, {.has_receive_times = true}),
+      relay_port_(local_relay.port + socket_.get_local_address().port % DatagramRelay::thread_count) {}
 
 void RelayClient::send_datagram(const Address& edge, ByteView datagram) {
-  writer_.add_datagram({edge.ip, local_relay_.port}, edge, datagram, {});
+  writer_.add_datagram({edge.ip, relay_port_}, edge, datagram, {});
 }
 
 void RelayClient::flush(TimePoint now) {
@@ -82,14 +86,53 @@ std::uint64_t RelayClient::count_socket_drops() const {
   return counters.receive_drop_count + counters.send_drop_count;
 }
 
+/// One thread of the relay, with its port and its peers.
+class DatagramRelay::Forwarder {
+ public:
+  Forwarder(const DatagramRelay& relay, const Address& address);
+  Forwarder(const Forwarder&) = delete;
+  Forwarder& operator=(const Forwarder&) = delete;
+  ~Forwarder();
+
+  [[nodiscard]] Duration take_hold_time_max() { return hold_time_max_.exchange({}); }
+
+ private:
+  void forward_datagrams();
+  void forward_bundle(const Address& peer, MutableByteView bundle);
+
+  const DatagramRelay& relay_;
+  Address address_;
+  UdpSocket socket_;
+  BundleWriter writer_{socket_};
+  /// Each peer has its own socket, so that the edges' replies find their way back.
+  std::map<Address, std::unique_ptr<UdpSocket>> peer_sockets_;
+  int epoll_descriptor_;  ///< Watches peer_sockets_, most of which are empty at any time.
+  std::atomic<Duration> hold_time_max_{};
+  std::jthread thread_;
+};
+
 DatagramRelay::DatagramRelay(const Address& address, std::vector<Address> edges, std::vector<Address> peers)
-    : address_(address),
-      edges_(std::move(edges)),
-      peers_(std::move(peers)),
-      socket_(address),
-      epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)) {
-  check_invariant(epoll_descriptor_ >= 0, "epoll_create1 failed with errno={}", errno);
+    : edges_(std::move(edges)), peers_(std::move(peers)) {
   std::ranges::sort(edges_);
+  for (std::uint16_t index = 0; index < thread_count; ++index) {
+    forwarders_.push_back(
+        std::make_unique<Forwarder>(*this, Address{address.ip, static_cast<std::uint16_t>(address.port + index)}));
+  }
+}
+
+DatagramRelay::~DatagramRelay() = default;
+
+Duration DatagramRelay::take_hold_time_max() {
+  Duration hold_time_max{};
+  for (const auto& forwarder : forwarders_) {
+    hold_time_max = std::max(hold_time_max, forwarder->take_hold_time_max());
+  }
+  return hold_time_max;
+}
+
+DatagramRelay::Forwarder::Forwarder(const DatagramRelay& relay, const Address& address)
+    : relay_(relay), address_(address), socket_(address), epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)) {
+  check_invariant(epoll_descriptor_ >= 0, "epoll_create1 failed with errno={}", errno);
   thread_ = std::jthread([this](const std::stop_token& stop_token) {
     // The relay stands for a network device, which does not wait for the edges' threads. This needs CAP_SYS_NICE.
     const sched_param parameters{.sched_priority = 1};
@@ -102,12 +145,12 @@ DatagramRelay::DatagramRelay(const Address& address, std::vector<Address> edges,
   });
 }
 
-DatagramRelay::~DatagramRelay() {
+DatagramRelay::Forwarder::~Forwarder() {
   thread_ = {};
   close(epoll_descriptor_);
 }
 
-void DatagramRelay::forward_datagrams() {
+void DatagramRelay::Forwarder::forward_datagrams() {
   socket_.receive([this](const Address& peer, MutableByteView bundle) { forward_bundle(peer, bundle); });
   std::array<epoll_event, peer_count_max> events;
   const int event_count = epoll_wait(epoll_descriptor_, events.data(), events.size(), 0);
@@ -125,10 +168,10 @@ void DatagramRelay::forward_datagrams() {
   writer_.flush();
 }
 
-void DatagramRelay::forward_bundle(const Address& peer, MutableByteView bundle) {
+void DatagramRelay::Forwarder::forward_bundle(const Address& peer, MutableByteView bundle) {
   auto entry = peer_sockets_.find(peer);
   if (entry == peer_sockets_.end()) {
-    if (peer_sockets_.size() == peer_count_max || std::ranges::count(peers_, peer.ip, &Address::ip) == 0) {
+    if (peer_sockets_.size() == peer_count_max || std::ranges::count(relay_.peers_, peer.ip, &Address::ip) == 0) {
       return;
     }
     entry =
@@ -140,7 +183,7 @@ void DatagramRelay::forward_bundle(const Address& peer, MutableByteView bundle) 
     check_invariant(result == 0, "epoll_ctl failed with errno={}", errno);
   }
   visit_bundle(bundle, [&](const Address& edge, ByteView datagram, Duration /*hold_time*/) {
-    if (edge.ip == address_.ip && std::ranges::binary_search(edges_, edge)) {
+    if (edge.ip == address_.ip && std::ranges::binary_search(relay_.edges_, edge)) {
       entry->second->send_datagram(edge, datagram);
     }
   });

@@ -2,9 +2,8 @@
 // receive ordinary datagrams. See journal/full-city.md.
 #pragma once
 
-#include <atomic>
 #include <map>
-#include <thread>
+#include <memory>
 
 #include "protocol/time.h"
 #include "runtime/udp_socket.h"
@@ -36,7 +35,7 @@ class RelayClient {
   using DatagramHandler =
       absl::FunctionRef<void(const Address& edge, ByteView datagram, TimePoint receive_time, Duration hold_time)>;
 
-  /// local_relay is this host's address, and the port on which every host's relay listens.
+  /// local_relay is this host's address, and the first port on which every host's relay listens.
   explicit RelayClient(const Address& local_relay);
 
   [[nodiscard]] bool is_remote(const Address& edge) const { return edge.ip != local_relay_.ip; }
@@ -49,14 +48,19 @@ class RelayClient {
  private:
   Address local_relay_;
   UdpSocket socket_;
+  std::uint16_t relay_port_;
   BundleWriter writer_{socket_};
   TimePoint flush_time_ = distant_past;
 };
 
-/// A host's side: exchanges bundles with the other hosts' load generators and datagrams with its own edges, on a
-/// thread of its own. It forwards only between the addresses that it was given.
+/// A host's side: exchanges bundles with the other hosts' load generators and datagrams with its own edges. It forwards
+/// only between the addresses that it was given.
 class DatagramRelay {
  public:
+  /// Each thread listens on its own port, from that of address upward, and a RelayClient uses one of them. A single
+  /// thread builds a backlog of hundreds of milliseconds on a host that loses CPU time. See journal/remote-city.md.
+  static constexpr std::uint16_t thread_count = 4;
+
   /// edges are those of all hosts. Bundles may come from any port of peers. Throws std::system_error.
   DatagramRelay(const Address& address, std::vector<Address> edges, std::vector<Address> peers);
   DatagramRelay(const DatagramRelay&) = delete;
@@ -64,22 +68,14 @@ class DatagramRelay {
   ~DatagramRelay();
 
   /// Returns the longest time that an edge's datagram has waited for its bundle since the last call.
-  [[nodiscard]] Duration take_hold_time_max() { return hold_time_max_.exchange({}); }
+  [[nodiscard]] Duration take_hold_time_max();
 
  private:
-  void forward_datagrams();
-  void forward_bundle(const Address& peer, MutableByteView bundle);
+  class Forwarder;
 
-  Address address_;
   std::vector<Address> edges_;  ///< Sorted.
   std::vector<Address> peers_;
-  UdpSocket socket_;
-  BundleWriter writer_{socket_};
-  /// Each peer has its own socket, so that the edges' replies find their way back.
-  std::map<Address, std::unique_ptr<UdpSocket>> peer_sockets_;
-  int epoll_descriptor_;  ///< Watches peer_sockets_, most of which are empty at any time.
-  std::atomic<Duration> hold_time_max_{};
-  std::jthread thread_;
+  std::vector<std::unique_ptr<Forwarder>> forwarders_;
 };
 
 }  // namespace twinrender

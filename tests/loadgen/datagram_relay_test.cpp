@@ -1,6 +1,8 @@
 #include "loadgen/datagram_relay.h"
 
+#include <fmt/core.h>
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 #include "runtime/address_text.h"
 #include "support/wait_until.h"
@@ -11,11 +13,12 @@ namespace {
 constexpr Duration delivery_timeout = 30s;
 
 TEST(DatagramRelay, carries_datagrams_both_ways_and_only_to_known_edges) {
-  const Address edge_host = resolve_address("127.0.0.2:1");
+  // Tests that share a machine use the same ports on different addresses.
+  const Address edge_host = resolve_address(fmt::format("127.2.{}.{}:1", getpid() / 254 % 254, getpid() % 254 + 1));
   const Address player_host = resolve_address("127.0.0.3:1");
   UdpSocket edge({edge_host.ip, 0});
   UdpSocket other_service({edge_host.ip, 0});
-  const std::uint16_t relay_port = UdpSocket({edge_host.ip, 0}).get_local_address().port;
+  const std::uint16_t relay_port = 9000;
   DatagramRelay relay({edge_host.ip, relay_port}, {edge.get_local_address()}, {player_host});
   RelayClient client({player_host.ip, relay_port});
   ASSERT_TRUE(client.is_remote(edge.get_local_address()));
