@@ -195,8 +195,11 @@ export class Client {
 
   /** As close(), but the session stays open until it expires, so that a new client can resume it, as with other eyes. */
   releaseSession(): void {
-    this.#callCore((core) => core.releaseSession());
-    this.close();
+    try {
+      this.#callCore((core) => core.releaseSession());
+    } finally {
+      this.close();
+    }
   }
 
   /** Ends the session. Inputs that are still pending are applied at most once. */

@@ -12,16 +12,20 @@ export interface XrViewerPose {
   readonly views: readonly { eye: string; projectionMatrix: Float32Array; transform: XrTransform }[];
 }
 
+/** Below it, the rounding of a Float32Array decides the direction of the forward vector. */
+const pitchCosineMin = 1e-4;
+
 function measureAngle(sine: number, cosine = 1): number {
   return (Math.atan2(sine, cosine) * 180) / Math.PI;
 }
 
-function readOrientation({ m12, m22, m31, m32, m33 }: DOMMatrix): Pick<Pose, "yaw" | "pitch" | "roll"> {
-  return {
-    yaw: measureAngle(-m31, m33),
-    pitch: measureAngle(-m32, Math.hypot(m31, m33)),
-    roll: measureAngle(-m12, m22),
-  };
+function readOrientation({ m11, m12, m13, m22, m31, m32, m33 }: DOMMatrix): Pick<Pose, "yaw" | "pitch" | "roll"> {
+  const pitchCosine = Math.hypot(m31, m33);
+  const pitch = measureAngle(-m32, pitchCosine);
+  // Yaw and roll share a vertical axis, and only the right vector shows their sum.
+  return pitchCosine < pitchCosineMin
+    ? { yaw: measureAngle(m13, m11), pitch, roll: 0 }
+    : { yaw: measureAngle(-m31, m33), pitch, roll: measureAngle(-m12, m22) };
 }
 
 /** For Client.setPose() in a stereo session. */

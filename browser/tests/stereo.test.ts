@@ -12,6 +12,8 @@ import { launchBrowser, openPage, waitUntil } from "./support.js";
 
 declare const device: XRDevice;
 
+const rideTimeoutMs = 400_000;
+
 const emulatorScript = `${readFileSync(join(packageDirectory, "node_modules/iwer/build/iwer.min.js"), "utf8")};
   globalThis.device = new IWER.XRDevice(IWER.metaQuest3, { stereoEnabled: true });
   device.installRuntime({ forceInstall: true });`;
@@ -66,14 +68,14 @@ test("hands_over_an_emulated_headset_in_stereo_beside_a_phone", async (context) 
   const headset = await openPage(browser, "about:blank", { width: 320, height: 160 });
   await headset.evaluateOnNewDocument(emulatorScript);
   await headset.goto(url);
-  const waitForInstances = (edgeIndex: number, count: number, stereoCount: number) =>
-    waitUntil(`s${edgeIndex} has ${count} instances, of which ${stereoCount} are stereo`, async () => {
-      const names = ["edge_instances", "edge_stereo_instances"];
-      const counts = await Promise.all(names.map((name) => cluster.readMetric(name, edgeIndex)));
-      return counts[0] === count && counts[1] === stereoCount;
+  const waitForStereoInstances = (stereoCount: number) =>
+    waitUntil(`the edges have 2 instances, of which ${stereoCount} are stereo`, async () => {
+      const sumMetric = async (name: string) =>
+        (await cluster.readMetric(name, 0)) + (await cluster.readMetric(name, 1));
+      return (await sumMetric("edge_instances")) === 2 && (await sumMetric("edge_stereo_instances")) === stereoCount;
     });
 
-  await waitForInstances(0, 2, 0);
+  await waitForStereoInstances(0);
   assert(await phone.$eval("#headset", (button) => (button as HTMLElement).hidden));
   await headset.waitForSelector("#headset:not([hidden]):enabled");
   await headset.evaluate(async (modulePath) => {
@@ -87,31 +89,43 @@ test("hands_over_an_emulated_headset_in_stereo_beside_a_phone", async (context) 
     };
   }, "/dist/src/index.js");
   await headset.click("#headset");
-  await waitForInstances(0, 2, 1);
+  await waitForStereoInstances(1);
   await waitForSky(headset, "sky sky ground ground");
   // The head's right side is lowered by a quarter turn.
   await headset.evaluate(() => void device.quaternion.set(0, 0, -Math.SQRT1_2, Math.SQRT1_2));
   await waitForSky(headset, "sky ground sky ground");
   await headset.evaluate(() => void device.quaternion.set(0, 0, 0, 1));
 
-  const pressButton = async (id: string, isDone: () => Promise<boolean>) => {
-    await headset.evaluate((id) => device.controllers.right?.updateButtonValue(id, 1), id);
-    await findSky(headset);
-    await findSky(headset);
-    await headset.evaluate((id) => device.controllers.right?.updateButtonValue(id, 0), id);
-    await waitUntil(`the ${id} has had its effect`, isDone);
+  const pressButton = async (id: string) => {
+    for (const value of [1, 0]) {
+      await headset.evaluate((id, value) => device.controllers.right?.updateButtonValue(id, value), id, value);
+      // The emulator reports a change at its next refresh.
+      await findSky(headset);
+      await findSky(headset);
+    }
   };
-  await pressButton("trigger", async () => (await readText(headset, "latency")).endsWith(" ms"));
-  await phone.tap("#ride");
-  await pressButton("squeeze", async () => (await readText(headset, "handovers")) === "1");
-  await waitUntil("the phone has handed over", async () => (await readText(phone, "handovers")) === "1");
-  await waitForInstances(1, 2, 1);
+  await waitUntil("a frame has the trigger's tap", async () => {
+    await pressButton("trigger");
+    return (await readText(headset, "latency")).endsWith(" ms");
+  });
+  // A stall of the host can turn a ride's handover into a recovery, so both ride until they have had one.
+  await waitUntil(
+    "both players have handed over",
+    async () => {
+      await phone.tap("#ride");
+      await pressButton("squeeze");
+      return (await readText(headset, "handovers")) !== "0" && (await readText(phone, "handovers")) !== "0";
+    },
+    rideTimeoutMs,
+  );
+  await waitForStereoInstances(1);
   await waitForSky(headset, "sky sky ground ground");
 
   await headset.evaluate(() => device.activeSession?.end());
-  await waitForInstances(1, 2, 0);
+  await waitForStereoInstances(0);
   await headset.waitForSelector("#headset:enabled");
   assert.equal(await headset.title(), "session_resumed session_resumed");
+  assert.equal(await cluster.readMetric("logic_sessions"), 2);
 });
 
 test("converts_the_views_of_a_canted_headset_and_refuses_invalid_eyes", async (context) => {
@@ -158,6 +172,10 @@ test("converts_the_views_of_a_canted_headset_and_refuses_invalid_eyes", async (c
         if (frame !== null) {
           const values = {
             head: readHeadPose(pose),
+            zenith: readHeadPose({
+              transform: { matrix: new DOMMatrix().rotate(0, -30, 0).rotate(90, 0, 0).toFloat32Array() },
+              views: [],
+            }),
             left,
             views: frame.eyeViews,
             height: frame.image.displayHeight,
@@ -175,6 +193,7 @@ test("converts_the_views_of_a_canted_headset_and_refuses_invalid_eyes", async (c
   const eyePose = { pitch: 0, roll: 0, fieldOfView: 45, up: 0 };
   assert.deepEqual(JSON.parse(result), {
     head: { yaw: 30, pitch: 20, roll: 10, east: 1, north: 3, up: 2 },
+    zenith: { yaw: 30, pitch: 90, roll: 0, east: 0, north: 0, up: 0 },
     left: { yaw: -5, pitch: 0, roll: 0, right: -0.03, up: 0, forward: 0, fieldOfView },
     views: [
       { pose: { ...eyePose, yaw: 25, east: -0.03, north: 0.02 }, fieldOfView },

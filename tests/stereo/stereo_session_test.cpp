@@ -1,7 +1,9 @@
 // Stereo and mono sessions on one simulated cluster.
+#include "edge/admission/admission_policy.h"
 #include "loadgen/headset.h"
 #include "radios/radio_fixture.h"
 #include "simulator/forwarding_game.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -216,6 +218,17 @@ TEST(StereoAdmission, an_empty_edge_admits_one_stereo_session_at_any_measured_ca
     ASSERT_EQ(cluster.get_sites()[0]->get_statistics().capacity, 1);
     EXPECT_EQ(run_until_frame(cluster, 1500ms), max_sessions > 1);
   }
+}
+
+TEST(StereoKnownIssue, a_small_full_edge_has_room_for_a_stereo_recovery) {
+  ReservationPool pool(1);
+  AdmissionPolicy policy(pool, {.instance_count_max = 20, .peak_cost_instance_count_max = 20}, eye_count);
+  std::vector<Reservation> reservations;
+  while (std::optional<Reservation> reservation = policy.try_reserve({}, AttemptKind::join, 0)) {
+    reservations.push_back(std::move(*reservation));
+  }
+  ASSERT_TRUE(policy.try_reserve({}, AttemptKind::recovery, 0));
+  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(policy.try_reserve({}, AttemptKind::recovery, 0, false, eye_count)));
 }
 
 /// Returns when each reason first came in a JoinRefused or FramesStopped event of a stereo player.

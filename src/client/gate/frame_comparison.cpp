@@ -107,8 +107,8 @@ void merge_scores(const ComparisonSettings& settings, std::size_t view_index, co
     worst.regions.chroma = locate_region(settings, view_index, view.regions.chroma);
   }
   if (view.window_ssim_min < worst.window_ssim_min || view.detail_ratio_max > worst.detail_ratio_max) {
-    worst.window_ssim_min = view.window_ssim_min;
-    worst.detail_ratio_max = view.detail_ratio_max;
+    worst.window_ssim_min = std::min(worst.window_ssim_min, view.window_ssim_min);
+    worst.detail_ratio_max = std::max(worst.detail_ratio_max, view.detail_ratio_max);
     worst.regions.structure = locate_region(settings, view_index, view.regions.structure);
   }
 }
