@@ -3,6 +3,9 @@
 Eight players in headless Chromium froze in 138 of 202 handovers, with a p99 of 200 ms, on a 32-core virtual machine that ran nothing else.
 The playable page had to be tested at 256x144 px, since its handovers were cancelled at 640x360 px. The prototype had no freeze in 7 handovers.
 
+**The guess that the client caused those freezes was wrong.** [On an idle host](#an-idle-host), the unchanged client froze in none of 200. The first
+run had not recorded its stolen time, so a host that stalled the pages is the likely cause, not a proven one. The cancelled handovers were a defect of the package.
+
 ## The trace
 
 The pages recorded each callback, each frame's arrival and each decode, beside the threads' CPU and run-queue times. `findFreezes` in the
@@ -55,11 +58,18 @@ stolen time, at 640x360 px:
 
 | Commit | Stolen time | Frozen of 200 | Freeze p99 | Gaps: page, arrival, client |
 | --- | --- | --- | --- | --- |
+| 3cf7ff5, before these changes | Under 0.01% | **0** | 0 | Not recorded |
 | 9e2ca30 | 0.03% | **0** | 0 | 0, 5, 0 |
 | 9e2ca30, with an idle-priority loop on each core | 2.6% | 12 | 17 ms | 28, 2, 0 |
+| 18801d0 | 0.01% | **0** | 0 | 0, 2, 0 |
+| 18801d0, with the pages drawing their frames, as the test now does | 0.08% | **0** | 0 | 0, 2, 0 |
 
-The loops were meant to avoid the host's wake-up latency, but they made it steal more. All seven late arrivals came within 1.4 s of the
-start of the rides, before the first handover, and six of them cost exactly four refreshes. The simulator has no such gaps after 24 joins.
+The loops were meant to avoid the host's wake-up latency, but they made it steal more.
+
+All eleven late arrivals came within 1.4 s of the start of the rides, before the first handover, and ten cost exactly four refreshes. In 32 further
+joins, such gaps also skipped as many ticks, while frames arrived 20 to 40 ms before their refresh. That fits a lost frame before the client has learned the link's
+loss and added a retransmission's playout delay, but it was not confirmed or changed. The simulator's native client had no such gap in 24 joins. A clock
+estimate that the channel's set-up distorts was ruled out: the ticks' due times did not move in 12 joins. 13 of the 32 joins also missed a refresh among their first three frames.
 
 ## After a suspension
 

@@ -14,7 +14,7 @@ test("hands_over_200_times_with_loss", async (context) => {
     northM: 120 * Math.cos((index * Math.PI) / 3),
   }));
   const fixture = await startFixture(context, { sites, link: { oneWayDelayMs: 15, lossRatio: 0.01 } });
-  // A player and its edges take about 0.8 cores, and hand over every 3.6 s.
+  // A player and its edges take about one core, and hand over every 3 s.
   const playerCount = Number(process.env.TWINRENDER_PLAYER_COUNT ?? Math.min(Math.ceil(availableParallelism() / 2), 8));
   const routes = Array.from({ length: playerCount }, (_, index) => ({
     waypoints: [...sites.slice(index % sites.length), ...sites.slice(0, index % sites.length)],
@@ -25,6 +25,7 @@ test("hands_over_200_times_with_loss", async (context) => {
     routes.map(({ waypoints }) => Player.join(fixture, createStationaryRoute(waypoints[0] ?? origin))),
   );
   for (const [index, player] of players.entries()) {
+    await player.handle.evaluate((page) => page.startDrawing(640, 360));
     await player.handle.evaluate((page, route) => route && page.setRoute(route), routes[index]);
   }
   const rideStartMs = performance.timeOrigin + performance.now();

@@ -1,5 +1,5 @@
 // Runs in the page.
-import { Client, type ClientEvent, type ConnectOptions } from "../src/index.js";
+import { Client, type ClientEvent, type ConnectOptions, FrameView } from "../src/index.js";
 import { type Position, toGeoPosition } from "./position.js";
 
 /** A loop. */
@@ -46,6 +46,7 @@ export class PagePlayer {
   isTapping = true;
   #routeStartMs = performance.now();
   #destinationSiteId = "";
+  #view: FrameView | null = null;
   #inputTimeMs = -Infinity;
   #emptyCallTimeMs: number | null = null;
   #animationFrame = requestAnimationFrame((timeMs) => this.#handleRefresh(timeMs));
@@ -62,6 +63,13 @@ export class PagePlayer {
   setRoute(route: Route): void {
     this.route = route;
     this.#routeStartMs = performance.now();
+  }
+
+  /** It takes the 2D context, since the browser's WebGL is in software. */
+  startDrawing(width: number, height: number): void {
+    const canvas = document.body.appendChild(Object.assign(document.createElement("canvas"), { width, height }));
+    canvas.getContext("2d");
+    this.#view = new FrameView(canvas);
   }
 
   close(): void {
@@ -85,7 +93,12 @@ export class PagePlayer {
         inputSequence: Number(frame.inputSequence),
         siteId: frame.siteId,
       });
-      frame.image.close();
+      if (this.#view === null) {
+        frame.image.close();
+      } else {
+        this.#view.setFrame(frame);
+        this.#view.draw();
+      }
     }
     this.#emptyCallTimeMs = frame === null ? (this.#emptyCallTimeMs ?? callTimeMs) : null;
     for (let event; (event = this.client.pollEvent());) {
