@@ -15,8 +15,11 @@ if(NOT TWINRENDER_SANITIZERS)
   find_program(TWINRENDER_PYTHON python3 HINTS /usr/bin REQUIRED)
   add_test(NAME audit.promises_hold_and_each_check_can_fail
     COMMAND ${TWINRENDER_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/audit_test.py)
+  add_test(NAME audit.log_of_format_8_replays
+    COMMAND ${TWINRENDER_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/stored_log_test.py)
   set(environment PYTHONPATH=${PROJECT_SOURCE_DIR}/benchmarks:${PROJECT_SOURCE_DIR}/examples/backend
     AUDIT_PROGRAMS=$<TARGET_FILE_DIR:audit_node> AUDIT_LIBRARY=$<TARGET_FILE:twinrender_client_shared>)
-  set_tests_properties(audit.promises_hold_and_each_check_can_fail PROPERTIES
-    ENVIRONMENT "${environment}" PROCESSORS 4 SKIP_RETURN_CODE 77)
+  set_tests_properties(audit.promises_hold_and_each_check_can_fail audit.log_of_format_8_replays PROPERTIES
+    ENVIRONMENT "${environment}" SKIP_RETURN_CODE 77)
+  set_tests_properties(audit.promises_hold_and_each_check_can_fail PROPERTIES PROCESSORS 4)
 endif()

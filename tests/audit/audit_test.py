@@ -11,12 +11,11 @@ from pathlib import Path
 
 import timing_checks
 from layouts import EVENT, EventKind, FramePixels, decode_event
-from network import UNSHARE_COMMAND
+from network import exit_without_namespaces
 from promise_checker import CHECKS
 from recording import Row
 from run_record import RunRecord, load_rows
 
-SKIP_EXIT_STATUS = 77
 # A busy machine breaks these by itself. A timeline is complete only if its reports had the time to arrive.
 TIMED_CHECK_NAMES = {name for name, check in CHECKS.items()
                      if check.__module__ == timing_checks.__name__} | {"timeline_completeness"}
@@ -166,6 +165,5 @@ class AuditTest(unittest.TestCase):
 
 
 if __name__ == "__main__":
-    if subprocess.run([*UNSHARE_COMMAND, "true"]).returncode != 0:
-        sys.exit(SKIP_EXIT_STATUS)
+    exit_without_namespaces()
     unittest.main()

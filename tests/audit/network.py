@@ -10,6 +10,13 @@ from pathlib import Path
 
 UNSHARE_COMMAND = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc",
                    *([] if os.geteuid() == 0 else ["--map-root-user"])]
+SKIP_EXIT_STATUS = 77
+
+
+def exit_without_namespaces() -> None:
+    """Makes ctest skip a test where the system forbids them."""
+    if subprocess.run([*UNSHARE_COMMAND, "true"]).returncode != 0:
+        sys.exit(SKIP_EXIT_STATUS)
 
 
 def enter_namespaces() -> None:
