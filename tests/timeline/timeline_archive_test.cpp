@@ -57,6 +57,7 @@ class TimelineArchiveTest : public testing::Test {
 
 TEST_F(TimelineArchiveTest, lookup_has_the_events_of_earlier_processes_and_the_tail_does_not) {
   write_files(3);
+  EXPECT_EQ(fs::status(path).permissions(), fs::perms::owner_all);
   const Duration restart_time = get_unix_time();
   restart_process();
   wait_until([&] { return list_sequences().size() == 3; });

@@ -83,6 +83,7 @@ void TimelineArchive::append_new_events() {
   if (!file_.is_open() || !file_ || now - file_start_time_ > limits.retention / file_count_min ||
       std::cmp_greater(std::streamoff(file_.tellp()), (limits.memory_mib << 20U) / file_count_min)) {
     fs::create_directory(directory_);
+    fs::permissions(directory_, fs::perms::owner_all);
     file_ = std::ofstream(directory_ / fmt::format("{:020}", now.count()), std::ios::binary);
     file_start_time_ = now;
   }
