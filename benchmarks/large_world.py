@@ -2,6 +2,7 @@
 """Grows a large world under the load of `twinrender benchmark logic`, and operates on it, on this machine.
 
 For each phase it prints the duration, and for each voter and learner the longest event of its main thread in CPU time.
+Each node has one apply thread, so that this includes all work of a tick.
 The skipped ticks and commit latencies are in wall-clock time. Exits with 1 after an election, an event of over 16 ms
 outside a restore, or a catch-up of over 60 s.
 """
@@ -70,7 +71,7 @@ class LargeWorld:
             "benchmark", "logic", "--load", options.load, "--entities", options.entities, "--voters", options.voters,
             "--learners", options.learners, "--players-per-server", PLAYERS_PER_SERVER,
             "--extent-cm", round(50 * math.sqrt(options.entities / options.density)),
-            "--duration", 5 * TIMEOUT_S, "--data-directory", directory)
+            "--apply-threads", 1, "--duration", 5 * TIMEOUT_S, "--data-directory", directory)
         self.config_path: Path = self.wait_until(lambda: next(directory.glob("*/cluster.toml"), None))
         self.wait_until(lambda: len(list(self.config_path.parent.glob("logic-*.log"))) == node_count)
         config = tomllib.loads(self.config_path.read_text())
@@ -190,7 +191,7 @@ class LargeWorld:
         node_id = len(self.nodes) + 1
         host = self.nodes[1]["address"].rsplit(":", 1)[0]
         self.nodes[node_id] = {"id": node_id, "address": f"{host}:{ADDED_NODE_PORT}", "data_directory": "data/added",
-                               "admin_address": f"{host}:{ADDED_NODE_PORT + 1}"}
+                               "admin_address": f"{host}:{ADDED_NODE_PORT + 1}", "apply_thread_count": 1}
         with open(self.config_path, "a") as file:
             file.write("\n[[logic]]\n" + "".join(f"{key} = {json.dumps(value)}\n"
                                                  for key, value in self.nodes[node_id].items()))

@@ -6,6 +6,7 @@
 
 #include "logic/catch_up_pacer.h"
 #include "logic/verification/replica_reports.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -114,6 +115,22 @@ struct BacklogModel {
     return (outage_tick_count + hold_tick_count) / (capacity_factor - 1);
   }
 };
+
+TEST(LoadController, known_issue_a_sudden_load_beyond_the_egress_limit_is_admitted_within_5_s) {
+  // 100,000 players start at once. Five followers each get half the size of their commands.
+  constexpr std::size_t offered_size = 147'000;
+  LoadController controller(64U << 10U, {.entry_size = 64U << 10U});
+  const auto run_seconds = [&](int duration_s) {
+    for (int tick = 0; tick < 60 * duration_s; ++tick) {
+      const std::size_t size = std::min<std::size_t>(controller.get_limits().entry_size, offered_size);
+      controller.add_sample(
+          {.offered_size = offered_size, .queued_size = offered_size, .replicated_size = 5 * size / 2});
+    }
+    return controller.get_limits().entry_size;
+  };
+  EXPECT_KNOWN_FAILURE(EXPECT_GE(run_seconds(5), offered_size));
+  EXPECT_GE(run_seconds(20), offered_size);
+}
 
 TEST(LoadController, backlog_drains_at_the_egress_limit) {
   BacklogModel model;
