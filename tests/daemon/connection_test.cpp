@@ -328,6 +328,42 @@ TEST_F(ConnectionTest, a_handshake_thread_has_a_lower_priority_than_the_event_lo
   EXPECT_EQ(niceness.get_future().get(), std::min(nice(0) + 10, 19));
 }
 
+/// A step takes one unit of time. Each client has a timeout of 200 units, and then connects again.
+TEST(HandshakeQueue, completes_all_handshakes_of_a_burst_that_outlasts_their_timeout) {
+  constexpr int timeout = 200;
+  constexpr int client_count = 1000;
+  HandshakeQueue queue;
+  std::vector<int> start_times(client_count);
+  std::vector<bool> are_open(client_count);
+  int time = 0;
+  int step_count = 0;
+  bool has_worked = false;
+  const std::function<void(int, bool)> add_step = [&](int index, bool is_first) {
+    ++step_count;
+    const auto step = [&, index, is_first, start_time = start_times[index]] {
+      has_worked = start_time == start_times[index];
+      if (has_worked && is_first) {
+        add_step(index, false);
+      } else if (has_worked) {
+        are_open[index] = true;
+      }
+    };
+    queue.add_step(step, is_first);
+  };
+  for (; time < 2 * client_count + timeout; ++time) {
+    for (int index = time % timeout; index < client_count; index += timeout) {
+      if (!are_open[index]) {
+        start_times[index] = time;
+        add_step(index, true);
+      }
+    }
+    for (has_worked = false; !has_worked && step_count > 0; --step_count) {
+      queue.take_step()();
+    }
+  }
+  EXPECT_EQ(std::ranges::count(are_open, true), client_count);
+}
+
 TEST_F(ConnectionTest, an_oversized_message_closes_the_connection_and_the_dialer_reconnects) {
   connect_edge();
   client.connection->send_message(Bytes(edge_message_size_max + 1));

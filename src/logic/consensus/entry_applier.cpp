@@ -20,6 +20,8 @@ constexpr std::size_t snapshot_size_per_entry = std::size_t{128} << 10U;
 constexpr Duration apply_time_per_snapshot_byte = 10ns;
 /// A restart also replays the entries that are applied during a snapshot, so expensive ones make it finish earlier.
 constexpr Duration apply_time_per_part = 5ms;
+/// A longer backlog is a replay, which is faster without a turn of the event loop for each entry.
+constexpr LogIndex prepared_backlog_max = 64;
 constexpr std::size_t applied_size_limit = std::size_t{128} << 10U;
 
 }  // namespace
@@ -61,7 +63,7 @@ void EntryApplier::apply_entries(TimePoint now) {
 void EntryApplier::prepare_next_entry() {
   const MemoryLog& log = context_.log;
   const LogIndex index = applied_position_.index + 1;
-  if (is_halted_ || index > log.get_last_index() ||
+  if (is_halted_ || index > log.get_last_index() || index + prepared_backlog_max < log.get_commit_index() ||
       std::exchange(prepared_position_, log.get_position(index)) == log.get_position(index)) {
     return;
   }

@@ -166,8 +166,7 @@ void Connection::handle_read(std::error_code read_error, std::size_t size) {
 
 void Connection::start_handshake_step(std::size_t size) {
   is_handshake_step_pending_ = true;
-  asio::post(*node_.handshake_pool, [this, self = shared_from_this(), executor = get_executor(), size]() mutable {
-    lower_thread_priority();
+  auto step = [this, self = shared_from_this(), executor = get_executor(), size]() mutable {
     // After a burst, the queue may hold many connections that have timed out.
     std::optional<std::string> failure = is_handshake_cancelled_ ? std::nullopt : decrypt_read_buffer(size);
     asio::post(executor, [this, self = std::move(self), size, failure = std::move(failure)] {
@@ -176,6 +175,12 @@ void Connection::start_handshake_step(std::size_t size) {
         finish_read(size, failure);
       }
     });
+  };
+  // A dialed connection has sent its first message already.
+  node_.handshake_queue.add_step(std::move(step), !std::exchange(has_started_handshake_, true) && peer_node_id_ == 0);
+  asio::post(*node_.handshake_pool, [&queue = node_.handshake_queue] {
+    lower_thread_priority();
+    queue.take_step()();
   });
 }
 

@@ -11,6 +11,7 @@
 #include "protocol/protocol_versions.h"
 #include "protocol/time.h"
 #include "runtime/tls/framing.h"
+#include "runtime/tls/handshake_queue.h"
 #include "runtime/tls/tls_session.h"
 
 namespace twinrender {
@@ -42,8 +43,9 @@ struct LocalNode {
   /// Takes the arguments of Connection's constructor. A replacement may return a subclass.
   std::function<std::shared_ptr<Connection>(asio::ip::tcp::socket, std::uint64_t, std::shared_ptr<ConnectionHandler>)>
       create_connection;
-  /// These two are last, so that the connections in their pending operations are destroyed first.
+  /// These three are last, so that the connections in their pending operations are destroyed first.
   asio::io_context io_context{1};
+  HandshakeQueue handshake_queue;  ///< The work of handshake_pool.
   /// Computes a logic node's TLS handshakes, each of which would delay its commits by milliseconds. An edge has none.
   std::optional<asio::thread_pool> handshake_pool;
 };
@@ -119,6 +121,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::uint64_t peer_process_id_ = 0;
   /// LocalNode::handshake_pool has the use of tls_ and of the two receive buffers.
   bool is_handshake_step_pending_ = false;
+  bool has_started_handshake_ = false;
   std::atomic<bool> is_handshake_cancelled_ = false;
   bool has_sent_hello_ = false;
   bool has_opened_ = false;
