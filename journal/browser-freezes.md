@@ -68,7 +68,8 @@ The loops were meant to avoid the host's wake-up latency, but they made it steal
 
 All eleven late arrivals came within 1.4 s of the start of the rides, before the first handover, and ten cost exactly four refreshes. In 32 further
 joins, such gaps also skipped as many ticks, while frames arrived 20 to 40 ms before their refresh. That fits a lost frame before the client has learned the link's
-loss and added a retransmission's playout delay, but it was not confirmed or changed. The simulator's native client had no such gap in 24 joins. A clock
+loss: one parity datagram, chosen for 0.1%, fails for 0.15% of the frames of five datagrams at 1%, so in about a ninth of the sessions within 80 frames.
+It was not confirmed or changed. The simulator's native client had no such gap in 24 joins. A clock
 estimate that the channel's set-up distorts was ruled out: the ticks' due times did not move in 12 joins. 13 of the 32 joins also missed a refresh among their first three frames.
 
 ## After a suspension
