@@ -38,7 +38,7 @@ Not built: reading stolen or idle time from `/proc/stat`. On a machine whose cor
 
 ### Shorter waits
 
-Failed trials were 10 to 40 s apart, and a handover started one only after 3 minutes. The columns are the refreshes that the sessions missed under a lasting quota,
+Failed trials are 10 to 40 s apart, and a handover starts one only after 3 minutes. The columns are the refreshes that the sessions missed under a lasting quota,
 with waiting recoveries and with players who want to return. The limit is 0.05%.
 
 | Allowance, disproof | Interval | Other change | Recoveries | Returns |
@@ -51,7 +51,8 @@ with waiting recoveries and with players who want to return. The limit is 0.05%.
 | 1.13, 1.04 | 2 s | | 3.2%: a real quota was disproved | 0 |
 | 1.17, 1.06 | 4, 4.5, 5, 5.5, 6, 7, 8, 9, 10 s | Handovers must disprove the limit | 0.055, 0.053, 0.039, 0.041, 0.038, 0.038, 0.034, 0.030, 0.033% | 0.002% at 5 s |
 
-The ratios of the last row are in use, at 8 s. The returns cost 0.22% because a trial whose few twins fitted passed undecided, and filled the quota's slack. Handovers still wait for
+The first row stays. The last, at 8 s, was in use briefly: once clients added playout delay for an edge's stated pauses, its slower growth cost two refreshes in a row with 2 of 6
+seeds, and the first row's ratios missed 0.052% at 8 s. The returns cost 0.22% because a trial whose few twins fitted passed undecided, and filled the quota's slack. Handovers still wait for
 3 minutes: with trials that they had to win, none of 20 players had returned 30 s after a quota's end, so those trials only cancelled handovers. No wait of 0 exists: a
 quota that the process cannot read shows only when it is exceeded, and each excess stalls every session.
 

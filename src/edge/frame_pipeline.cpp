@@ -113,7 +113,7 @@ bool FramePipeline::try_submit_frame(TimePoint now, Tick tick, Duration wait_tim
   }
   if (is_deferred(tick)) {
     context_.lateness_end_time = now + lateness_memory;
-    context_.counters.missed_ticks.add(1);
+    context_.counters.missed_ticks.add(record_.get_view_count());
     return false;
   }
   if (renderer_tick_ != 0 && !try_accept_tick()) {

@@ -51,6 +51,7 @@ class FramePipeline {
   void release_renderer();
 
   [[nodiscard]] Tick get_pending_tick() const { return schedule_.get_pending_frame().tick; }
+  /// Sets WorkerContext::has_deferred_frames if the tick waits, so that the worker asks again at its next poll.
   [[nodiscard]] PendingFrame get_pending_frame() const {
     PendingFrame frame = schedule_.get_pending_frame();
     frame.role = record_.role;

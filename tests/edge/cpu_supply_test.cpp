@@ -117,7 +117,7 @@ TEST_F(CpuSupplyTest, a_trial_ends_within_1200_ms_although_arrivals_continue) {
   EXPECT_EQ(supply.get_trial_state(), TrialState::passed);
 }
 
-TEST_F(CpuSupplyTest, failed_trials_are_8_s_apart_and_handovers_wait_for_3_minutes) {
+TEST_F(CpuSupplyTest, failed_trials_back_off_to_40_s_and_handovers_wait_for_3_minutes) {
   run_periods(6, 0.3, 30ms);
   const auto measure_wait_s = [&](AttemptKind kind) {
     const TimePoint start_time = now;
@@ -129,7 +129,7 @@ TEST_F(CpuSupplyTest, failed_trials_are_8_s_apart_and_handovers_wait_for_3_minut
     EXPECT_EQ(supply.get_trial_state(), TrialState::failed);
     return wait_s;
   };
-  for (const double expected_s : {0, 8, 8, 8}) {
+  for (const double expected_s : {0, 10, 20, 40, 40}) {
     EXPECT_NEAR(measure_wait_s(AttemptKind::recovery), expected_s, 0.5);
   }
   EXPECT_NEAR(measure_wait_s(AttemptKind::handover), 180, 0.5);

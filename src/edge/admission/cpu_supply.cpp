@@ -14,13 +14,14 @@ constexpr int measuring_stall_count = 6;
 constexpr int confirming_stall_count = 3;
 constexpr std::size_t stall_count_max = 64;
 /// A load that stays above this ratio of the limit disproves it.
-constexpr double disproof_ratio = 1.06;
+constexpr double disproof_ratio = 1.07;
 /// Lets sessions exceed disproof_ratio, although admission keeps headroom within the allowance.
-constexpr double allowance_ratio_max = 1.17;
+constexpr double allowance_ratio_max = 1.2;
 /// The allowance takes this long to reach its maximum, so that it exceeds a quota only slightly before that shows.
 constexpr Duration growth_time = 6s;
-/// A failed trial may cost each session a part of a refresh.
-constexpr Duration trial_interval = 8s;
+/// A failed trial may cost each session a refresh, so the first ones double the interval to the next.
+constexpr Duration trial_interval_min = 10s;
+constexpr int trial_doubling_count_max = 2;
 /// A handover can wait, so it tests only a limit that has not shown for this long.
 constexpr Duration handover_trial_interval = 180s;
 
@@ -85,7 +86,8 @@ void CpuSupply::set_limit(TimePoint now, double core_count, Duration period) {
   limit_->period = period;
   if (is_trial_running()) {
     trial_state_ = TrialState::failed;
-    limit_->next_trial_time = now + trial_interval;
+    limit_->next_trial_time =
+        now + trial_interval_min * (1U << std::min(limit_->failed_trial_count++, trial_doubling_count_max));
   }
 }
 

@@ -66,6 +66,7 @@ class CpuSupply {
     TimePoint fitting_time;  ///< When the load last agreed with core_count.
     Duration period{};
     TimePoint next_trial_time = distant_past;
+    int failed_trial_count = 0;
   };
   /// Stalls at equal intervals that end with the latest one.
   struct StallSeries {
