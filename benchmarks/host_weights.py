@@ -12,7 +12,7 @@ from pathlib import Path
 
 # Stolen time comes in stalls, which cost more than their share. This much halves a host's weight.
 HALVING_STOLEN_PERCENT = 25
-# Hosts that lost more are omitted, up to EMPTY_SHARE_MAX of the hosts with players.
+# Hosts that lost more are omitted, up to EMPTY_SHARE_MAX of the hosts without logic nodes.
 STOLEN_PERCENT_MAX = 10
 EMPTY_SHARE_MAX = 0.1
 
@@ -50,10 +50,10 @@ def main() -> None:
     measurements = {name: value for path in arguments.reports for name, value in read_measurements(path).items()}
     if missing_names := [host["name"] for host in hosts if host["name"] not in measurements]:
         sys.exit(f"error: no report has the usage of {', '.join(missing_names)}")
-    # The logic nodes get the best hosts.
-    roles = sorted((host["role"] for host in hosts), key=["logic", "edge", "district", "player"].index)
+    # The logic nodes get the best hosts. Players can leave a slow server, but not a slow host of their own.
+    roles = sorted((host["role"] for host in hosts), key=["logic", "player", "edge", "district"].index)
     hosts.sort(key=lambda host: measurements[host["name"]].stolen_percent)
-    for _ in range(int(EMPTY_SHARE_MAX * (roles.count("district") + roles.count("player")))):
+    for _ in range(int(EMPTY_SHARE_MAX * (len(roles) - roles.count("logic")))):
         if measurements[hosts[-1]["name"]].stolen_percent > STOLEN_PERCENT_MAX:
             hosts.pop()
     hosts.sort(key=lambda host: -measurements[host["name"]].compute_weight())
