@@ -51,3 +51,5 @@ These are all runs. The machine was shared, and its host took CPU time from the 
 
 Only the run with little stolen time has a freeze of 0, and no such run exists with pixels. In the others, most of the missed refreshes are late wake-ups of the
 application itself, and the control freezes too. The mean pose age was 94 ms in that run, and 40 ms in the control. In the simulator, no refresh is missed in 140 handovers with seven kinds of decoder.
+
+At 3cf7ff5 on a quiet machine, three runs each with pixels and with surfaces froze none of 960 handovers. They missed at most 0.002% of the refreshes, at a mean pose age of 52 ms.

@@ -89,3 +89,31 @@ A wrong guess on the way: releasing a session through the queue of completions. 
 
 Each resource kept four peaks of the frame cost, for three limits on arrivals. It now keeps the peak that sheds sessions, and the peak of arrival bursts, which only refuses. No
 test of `tests/overload` separated the two designs. Nor did one notice the removal of the further 10% of slack under a quota, which stays since it stems from real processes.
+
+The window has not been measured on real processes under stolen time. A hypervisor takes a core for tens of milliseconds at once, which no order of frames hides.
+
+## Real processes
+
+`benchmarks/overload.py --duration 25` ran on a quiet machine with 32 cores. 25d9a97, which has the five detectors, and 43beb6e ran at the same time on different cores.
+
+| Experiment | 25d9a97 | 43beb6e | 3cf7ff5, earlier |
+| --- | --- | --- | --- |
+| `herd`, missed | 0.004 to 0.039% in six runs | 0.008, 0.012, 0.014, 0.041, **0.72, 6.5%** | **0.27, 0.43, 1.7%** |
+| `quota`, missed | 0 to 0.004% | 0 to 0.001% | 0.001, 0.001, **3.6%** |
+| `full-quota`, unaffected | 28 to 32% in six runs | **19** to 31% | **4**, 24, 21% |
+| `full-quota-cheap`, unaffected | 27, 33, 28% | **0, 0, 0%** | **0, 0, 0%** |
+| `full-shared-core`, unaffected | 56, 56, 41% | **0, 14**, 21% | 22, 47, 31% |
+| `evacuation-quarter`, missed | 0.002, **0.08, 0.23%** | **67, 80, 81%** | **0.12**, 0, 0.002% |
+
+At 3cf7ff5, `interface`, `shaped-ramp`, `shaped-herd`, `evacuation-quota` and `evacuation-stop` passed all three runs.
+
+**The one controller is worse than the five detectors on real processes,** although it passes the same simulated tests. It leaves a lower capacity under a quota, 40 to 45 sessions against 48 to 51, and
+the cause is not traced. The simulator gives a frame a fixed cost, whereas a real paced frame costs more as the rate falls. In `evacuation-quarter`, the players had left by recoveries, and at 43beb6e they
+wait for a stalling source instead, which cannot pass the gate.
+
+## Limits that are physical
+
+- An edge that stalls for 33 ms loses two frames of each session, and a full one has 5 to 10% of its time to catch up. The playout delay covers one of them, so one missed refresh per player is the floor, which seeds scatter around.
+- An empty edge cannot tell a herd's cost of starting from its cost of playing. `known_issue_keeps_slack_from_a_herd_of_joins_while_empty` and `does_not_take_the_cost_of_a_join_herd_for_a_peak` give it the same early
+  samples, and ask for opposite decisions.
+- A renderer's latency of 8 ms comes out of a pose age of two ticks, so it takes 8 ms from the margin against stalls, or adds a tick of pose age.

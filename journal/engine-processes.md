@@ -77,3 +77,26 @@ Six sessions need 72% of two cores, so admission leaves no room for a quarter of
 
 Its hung engine was repeated once: `SIGSTOP` to one of 12 engines on four workers froze none of the other 11 players. The study's
 timings of Godot were not repeated.
+
+## Runs on a quiet machine
+
+The machine had 32 cores, and other benchmarks ran on other cores. The study's overload, on its own engine processes, admitted 5 or 6 players in 12 runs at 3cf7ff5. They missed 0.4% once and
+otherwise nothing, as in 7 runs at 43beb6e. One run each of its other cases passed there: the hung engine, the fence (16 sessions), the recovery with a load of 3 s (100 ms), the start (2.2 s) and the events of a load.
+
+On a busy machine at 3cf7ff5, its particle completed 4 of 4 handovers once the renderer wrote a mask. With a destructor of 200 ms and 39% stolen time, four sessions closed beside eight, of which one missed a refresh.
+A `SIGTERM` to the edge alone, as with `KillMode=mixed`, then drained all eight without a freeze or a failed engine. No systemd ran.
+
+`benchmarks/godot_handovers.sh` ran on eight cores:
+
+| Commit | Handovers per run | Cancelled | Frozen | Missed refreshes |
+| --- | --- | --- | --- | --- |
+| 3cf7ff5 | 80 to 84 | 0 | 9, 4, 2, 4, 3, 3 | 12, 5, 3, 11, 4, 5 |
+| 43beb6e | 64 | Not printed | 2, 2, 2, 1, 2, 1 | 3, 2, 2, 2, 5, 1 |
+
+**The goal of a p99 freeze of 0 is missed.** Of the 12 gaps at 43beb6e, nine were on the source, 8 to 13 ticks before the switch, which is when the overlap starts. Each concerns one player.
+The next frame arrives 7 to 20 ms late, and in three cases the previous frame had an old pose, so its request was late or lost. The cause is not traced. Two guesses found no support:
+
+- Godot compiles a shader for its first mask. Its first masked frames took 2 to 3 ms of CPU time at the median, and over 10 ms in 2 of about 55, at 35% stolen time.
+- Two images stall the bridge's TCP connection for a delayed acknowledgement. A model of that exchange had no stall at the first pair.
+
+Untested: the link's ordinary loss of 0.1% hits about that many overlaps, whose margin the mask's rendering has just reduced.

@@ -53,7 +53,16 @@ Single runs on real processes unless simulated, so only large differences count.
 ## Results
 
 On 1f88016, at nice −15 on four cores of a machine whose other cores were compiling. At most 1% of the edge's core was stolen.
-[The manual](../docs/overload.md#results) has the three runs of `benchmarks/overload.py`.
+Three runs of `benchmarks/overload.py` gave:
+
+| Experiment | Residents |
+| --- | --- |
+| 3,000 joins beside 400 residents | 0.006, 0.002, 0.003% missed |
+| 400 joins under a quota of 30% | 0.004, 0.004, 0.001% |
+| 300 joins on a stated 100 Mbit/s | 0.006, **0.119**, 0.008% |
+| The same, unstated; over 10 s | 0.006, 0.009, 0.006%; 0.023, 0.045, 0.020% |
+| 75% of the used CPU time, no free neighbour: shared core; quota | 37, 27, 53%; 32, 31, 30% unaffected |
+| That quota at 25 µs per frame, not 125 | 25, 33, **0%** unaffected |
 
 - The stated link's 0.119% is one late frame for nearly every resident at one instant. That run had no trace.
 - The cheap quota's 0 is a fall of the measured capacity from 144 to 17 within a second. Three runs of 16 s had 27, 32 and 25%.

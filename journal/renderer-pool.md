@@ -115,3 +115,15 @@ Edge CPU time per frame of the stand-in game, with 150 players on one edge and 6
 On pooled threads it took 95 µs in one run, so `has_inline_renderers` saves about 50 µs per frame.
 
 At dc09db0, one run of `benchmarks/renderer_pool.py --experiments handovers` on 32 quiet cores completed all 240 handovers, and missed no refresh.
+
+All four experiments then ran on a quiet machine with 32 cores, beside other benchmarks on other cores. `fence` also ran at 43beb6e.
+
+| Experiment | Runs at 3cf7ff5 | Result |
+| --- | --- | --- |
+| `handovers` | 6 | None of 1,440 froze. At most 0.002% of the refreshes were missed, and the pose age p99 was 36 ms. |
+| `recoveries` | 6 | All 24 within 117 to 133 ms |
+| `arrivals` | 3 | 33 to 35 sessions of a capacity of 39 to 41 missed nothing. |
+| `fence`, sessions without and with it | 3 | 10 and 12, **13 and 8**, 13 and 13 |
+| The same at 43beb6e | 6 | **12 and 10**, 10 and 12, 13 and 13, 14 and 17, 5 and 14, 13 and 13 |
+
+The nine pairs of `fence` sum to 103 and 112 sessions, so the fence costs nothing on average. Two pairs miss 90%, since the count varies more between runs than with the fence.
