@@ -52,3 +52,31 @@ We first blamed long stalls of the virtual CPUs. In the last run, a real-time th
 - The tunnel takes about one of the four cores, and the relay's one thread a third of another, at the edges' priority. It now has real-time priority and reports its longest wait.
 - Second renderings added 50% to the frames. Each edge saw idle workers, and not that five edges shared the host.
 - Retransmissions doubled, and 8,600 hedges created instances just then.
+
+## Eight cores per machine
+
+Edges now state their pauses, clients outwait a source that is known to stall, and second renderings back off. The workload is the same, at the city's rate. The first two runs are on one set of 40 machines,
+and the others on one set of 42, in this order. *Weighted* runs use `benchmarks/host_weights.py` on the run before them, which left three machines empty.
+
+| Build, seed | Freeze p99 | Frozen handovers | Missed | Ungated switches | Overdue | Tap p99 | Pose age p50 / p99 | Bytes | Sessions per edge core | Most stolen, hosts over 30% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 81d31e98, 311 | 1083 | 458 of 2,183 | 4.07% | 151 | 9.2% | 767 | 52 / 352 | 1,315 | 249 | 68%, 7 |
+| 81d31e98, 312, with `--history` | 400 | 427 of 2,362 | 2.71% | 493 | 5.7% | 441 | 52 / 286 | 1,298 | 271 | 65%, 5 |
+| dd4c89a3, 311 | 333 | 160 of 2,229 | 0.647% | 53 | 3.0% | 205 | 52 / 219 | 1,122 | 263 | 55%, 3 |
+| dd4c89a3, 311, weighted | 33 | 57 of 2,220 | 0.131% | 0 | 0.0% | 197 | 52 / 136 | 1,119 | 269 | 35%, 1 |
+| dd4c89a3, 312, weighted | 67 | 46 of 2,176 | 0.0976% | 4 | 2.0% | 185 | 52 / 136 | 1,191 | 274 | 28%, 0 |
+| dd4c89a3, 313, weighted | 17 | 24 of 2,373 | 0.208% | 1 | 0.7% | 191 | 52 / 136 | 1,138 | 285 | 44%, 2 |
+
+**All six broke the freeze promise.** The first two also broke others: one host with players lost two thirds of its CPU time, its load generator suspended players, and gaps lasted up to 37 s.
+
+- **More cores did not help**, which was our wrong guess. The hosts were a quarter busy, and lost as much CPU time as before.
+- **The relay was the largest backlog.** Its new figure showed that its one thread, even at real-time priority, held frames for 100 to 690 ms on half of the edges' hosts. With four threads, 2 of 21 hosts exceeded 100 ms in the next run,
+  and the misses of late edges fell from 122,000 to 19,000. The machines and the edge's speed changed too, so the gain is not the relay's alone. It also handicapped the first runs, the release's included.
+- **A starved host of players cannot be helped.** One had 82% of the misses of the third run. `host_weights.py` used to give players the worst hosts, and now gives them the best after the logic nodes'.
+- In the weighted runs, 55 to 66% of the misses had a late edge, on hosts that lost 11 to 44% of their CPU time, and nobody evacuated those: their pauses are too short to count as stalls. The relay still held frames for over 100 ms on two or three hosts per run.
+  Second renderings are still 34 to 42% of the displayed frames, and an edge needs 60 µs per frame there.
+
+The two weighted runs with a host over 30% are judged as starved servers. Seed 311 meets the limit of 0.15% missed, but not that of 0.05% from 3 s on; seed 313 meets neither. Seed 312 had no such host, and misses the ordinary guards.
+The city of 40,000 was not run, since it is to follow three passing runs of the crowd.
+
+Next: evacuate a server whose frames are late at its clients for seconds, whatever the length of its pauses; find why taps take 190 ms against a budget of 149; and stop second renderings while a shared path is late.
