@@ -21,6 +21,8 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 ## Client
 
 - [A client without threads and sockets](portable-client.md)
+- [Freezes in the browser](browser-freezes.md)
+- [Stereo](stereo.md)
 - [Asynchronous decoders and surfaces](asynchronous-decoders.md)
 - [The client's local port and the edges' addresses](client-paths.md)
 - [The client follows the edges' load delays](stated-load-delays.md)
@@ -92,6 +94,8 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [Update flood](update-flood.md)
 - [Logic tier speed](logic-tier-speed.md)
 - [Parallel apply](parallel-apply.md)
+- [Running inputs before their entry commits](early-speculation.md)
+- [The logic tier with expensive rules on separate machines](logic-tier-on-machines.md)
 - [Bounding entries by apply time](apply-time-limit.md)
 - [The index of nearest entities](nearest-index.md)
 - [Large worlds](large-worlds.md)
@@ -99,10 +103,12 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [The logic tier at 100,000 players](logic-tier-scale.md)
 - [The whole city on separate machines](full-city.md)
 - [The city with every frame remote](remote-city.md)
+- [Auditing the promises on real processes](promise-audit.md)
 - [Running on real hosts](real-hosts.md)
 
 ## Operation
 
+- [Edges that come and go](edge-fleets.md)
 - [Local cluster, dashboard and report page](dashboard.md)
 - [Connecting a game's backend](backend.md)
 - [Timelines](timelines.md)
