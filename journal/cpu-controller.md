@@ -108,7 +108,8 @@ The window has not been measured on real processes under stolen time. A hypervis
 At 3cf7ff5, `interface`, `shaped-ramp`, `shaped-herd`, `evacuation-quota` and `evacuation-stop` passed all three runs.
 
 **The one controller is worse than the five detectors on real processes,** although it passes the same simulated tests. It leaves a lower capacity under a quota, 40 to 45 sessions against 48 to 51, and
-the cause is not traced. The simulator gives a frame a fixed cost, whereas a real paced frame costs more as the rate falls. In `evacuation-quarter`, the players had left by recoveries, and at 43beb6e they
+the cause is not traced. A likely part is that frame rates follow the lowest recent capacity. In the simulator, 300 cheap sessions under a quota of 75% missed 36, 41 and 47% when the cost
+of a frame varied by 0, 20 and 40% every 200 ms, and 100, 100 and 46 were unaffected. In `evacuation-quarter`, the players had left by recoveries, and at 43beb6e they
 wait for a stalling source instead, which cannot pass the gate.
 
 ## Limits that are physical
