@@ -55,6 +55,14 @@ apart from its bytes.
 The `faults` preset with 40 players, seed 5 and reprojection broke no promise but that on freezes. Its CPU quota froze 25 of 109 handovers for up to
 283 ms with 50% stereo players, and 24 of 135 for up to 183 ms without any.
 
+Real processes ran only on four cores that lost 44 to 49% of their time, so these runs show nothing about freezes, and little about CPU time.
+
+| Run | Result |
+| --- | --- |
+| 300 mono players, three times each, before stereo and with it | 340 to 347 and 345 to 371 sessions per edge core; 915 to 1,059 and 913 to 1,010 bytes per frame. The second build had other changes too. |
+| 100 players, of whom 0 and 25% are stereo | 155 and 119 sessions per edge core, 913 and 1,065 bytes per frame, 31 and 30 handovers, a freeze p99 of 0 and 50 ms |
+| `play_stereo` at 72 and 90 Hz beside `play`, five times, with H.264 at 256x144 px per view | All 5 mono and 8 of 10 stereo rides handed over, two of the latter with freezes of 28 and 44 ms. The other two printed no handover within 30 s, and were not traced. The edges refused some handovers with `no_capacity`. |
+
 The stand-in game resamples its panorama to a perspective, which makes it a poor model of an engine's cost. CPU time from `rendering_benchmark`, on a
 loaded host:
 
