@@ -5,6 +5,7 @@
 
 #include "logic/apply/task_pool.h"
 #include "support/feed_cluster.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -98,6 +99,13 @@ TEST_F(EarlySpeculation, a_leader_seals_and_commits_while_its_rules_run) {
   expect_same_world(2);
   EXPECT_EQ(get_node(0).get_statistics().speculated_input_count, 1U);
   EXPECT_LT(get_node(0).take_commit_latencies().at(0), tick_period);
+}
+
+TEST_F(EarlySpeculation, known_issue_a_node_applies_entries_while_one_of_its_threads_is_stalled) {
+  submit_blocking_tap();
+  run_for(300ms);
+  ASSERT_EQ(get_node(1).get_statistics().applied_input_count, 2U);
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(get_node(0).get_statistics().applied_input_count, 2U));
 }
 
 }  // namespace

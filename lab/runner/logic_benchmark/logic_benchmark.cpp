@@ -251,6 +251,9 @@ class LogicBenchmark {
     for (std::size_t thread_index = 0; thread_index < thread_count; ++thread_index) {
       driver_results_.push_back(std::async(std::launch::async, [=, this] {
         SyntheticEdges edges(config_, profile_, city_, phase_);
+        for (const NodeId node_id : node_ids) {
+          edges.add_standby(config_.get_logic_node(node_id));
+        }
         for (std::size_t index = thread_index; index < edge_indexes.size(); index += thread_count) {
           const std::size_t node_index =
               choose_feed_node_index(edge_indexes[index], city_.get_edge_count(), node_ids.size());

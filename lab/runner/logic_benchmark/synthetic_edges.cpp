@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <ranges>
-
 #include "daemon/keys.h"
 #include "protocol/seeded_random.h"
 
@@ -20,6 +18,8 @@ constexpr Duration command_lead_time = 3 * tick_period / 4;
 constexpr TickCount node_lag_max = ticks_per_second / 4;
 /// For the handshake and the snapshot.
 constexpr Duration connection_time_min = 2s;
+constexpr Duration return_delay = 5s;
+constexpr TickCount standby_ping_interval = 3;
 
 }  // namespace
 
@@ -44,17 +44,46 @@ SyntheticEdges::SyntheticEdges(const ClusterConfig& cluster, const GameProfile& 
       local_node_(get_tls_files(cluster.keys_directory, edge_role), 0, cluster.name) {}
 
 void SyntheticEdges::add_edge(std::uint64_t edge_index, const LogicConfig& feed_node) {
-  connect_edge(edges_.emplace_back(Edge{.index = edge_index}), feed_node);
+  connect_edge(edges_.emplace_back(Edge{.index = edge_index, .preferred_node = &feed_node}), feed_node);
 }
 
-void SyntheticEdges::leave_lagging_node(Edge& edge) {
-  std::vector<const LogicConfig*> nodes;
-  for (const auto& [node, tick] : std::views::values(node_ticks_)) {
-    if (node != edge.node && tick > edge.tick + node_lag_max) {
-      nodes.push_back(node);
+void SyntheticEdges::add_standby(const LogicConfig& feed_node) {
+  Standby& standby = standbys_.emplace_back(Standby{&feed_node});
+  const auto handle_pong = [&standby](ByteView message) {
+    standby.tick = std::get<FeedPong>(decode_message<FeedResponse>(message).value()).applied_tick;
+  };
+  standby.dialer = std::make_shared<Dialer>(local_node_, feed_node.id, feed_node.address,
+                                            Dialer::Callbacks{.handle_open = [](Connection&) {},
+                                                              .handle_message = handle_pong,
+                                                              .handle_close = [](Connection&) {},
+                                                              .handle_failure = [](const std::string&) {}});
+  standby.dialer->start();
+}
+
+void SyntheticEdges::ping_standbys() const {
+  for (const Standby& standby : standbys_) {
+    if (Connection* connection = standby.dialer->find_connection()) {
+      FeedRequest request{.view_range_cm = view_range_cm_, .visible_entity_count_max = visible_entity_count_max_};
+      request.ping_time = Clock::now().time_since_epoch();
+      connection->send_message_now(encode_message(request));
     }
   }
-  if (edge.tick != 0 && !nodes.empty() && Clock::now() > edge.connection_time + connection_time_min) {
+}
+
+void SyntheticEdges::choose_feed_node(Edge& edge) {
+  const Duration connection_age = Clock::now() - edge.connection_time;
+  if (edge.tick == 0 || connection_age < connection_time_min) {
+    return;
+  }
+  std::vector<const LogicConfig*> nodes;
+  for (const Standby& standby : standbys_) {
+    const bool is_return = standby.node == edge.preferred_node && connection_age > return_delay &&
+                           standby.tick + standby_ping_interval >= edge.tick;
+    if (standby.node != edge.node && (is_return || standby.tick > edge.tick + node_lag_max)) {
+      nodes.push_back(standby.node);
+    }
+  }
+  if (!nodes.empty()) {
     statistics_.node_change_count += phase_ == BenchmarkPhase::measure ? 1 : 0;
     edge.dialer->stop();
     connect_edge(edge, *nodes[SeededRandom(edge.index, edge.tick)() % nodes.size()]);
@@ -91,8 +120,11 @@ DriverStatistics SyntheticEdges::drive_edges(const std::stop_token& stop_token) 
       send_time = clock_.get_seal_time(seal_tick) - command_lead_time;
     }
     local_node_.io_context.run_until(send_time);
+    if (tick % standby_ping_interval == 0) {
+      ping_standbys();
+    }
     for (Edge& edge : edges_) {
-      leave_lagging_node(edge);
+      choose_feed_node(edge);
       send_first_batch(edge, phase < BenchmarkPhase::warm_up ? tick : tick - startup_tick_count, phase);
       if (phase == BenchmarkPhase::measure) {
         statistics_.send_delay.add((Clock::now() - send_time) / benchmark_time_unit);
@@ -167,9 +199,6 @@ void SyntheticEdges::handle_message(Edge& edge, ByteView message) {
   ++edge.received_update_count;
   edge.deferred_share = update.deferred_share;
   const Tick previous_tick = std::exchange(edge.tick, update.tick);
-  auto& [node, node_tick] = node_ticks_[edge.node->id];
-  node = edge.node;
-  node_tick = std::max(node_tick, update.tick);
   if (phase_ == BenchmarkPhase::measure && clock_.get_epoch() != 0) {
     ++statistics_.update_count;
     statistics_.deferred_share_sum += update.deferred_share / deferred_share_scale;

@@ -37,13 +37,15 @@ struct DriverStatistics {
 
 /// Edges that share a thread. Like a real edge, each has a TLS connection to its feed node, sends up to two command
 /// batches per tick, renews its lease, pings, and decodes and acknowledges updates. It tracks only its sessions'
-/// sequences. It has no standby: once its node is 250 ms behind another, it connects to that one and stays there.
+/// sequences. Instead of standbys, the edges share one connection to each node. An edge whose node is 250 ms behind
+/// another connects to that one, and returns after 5 s if its first node has caught up.
 class SyntheticEdges {
  public:
   SyntheticEdges(const ClusterConfig& cluster, const GameProfile& profile, SyntheticCity& city,
                  const std::atomic<BenchmarkPhase>& phase);
 
-  /// feed_node must outlive this object.
+  /// Each feed_node must outlive this object. The edges can change to the nodes of add_standby().
+  void add_standby(const LogicConfig& feed_node);
   void add_edge(std::uint64_t edge_index, const LogicConfig& feed_node);
   /// Returns once stop_token is set.
   DriverStatistics drive_edges(const std::stop_token& stop_token);
@@ -51,6 +53,7 @@ class SyntheticEdges {
  private:
   struct Edge {
     std::uint64_t index = 0;
+    const LogicConfig* preferred_node = nullptr;
     const LogicConfig* node = nullptr;
     std::shared_ptr<Dialer> dialer;
     SubscriptionId subscription_id = 0;
@@ -61,8 +64,15 @@ class SyntheticEdges {
     Bytes second_batch;  ///< Of the current tick.
   };
 
+  struct Standby {
+    const LogicConfig* node = nullptr;
+    std::shared_ptr<Dialer> dialer;
+    Tick tick = 0;  ///< Of the last pong.
+  };
+
+  void ping_standbys() const;
   void connect_edge(Edge& edge, const LogicConfig& feed_node);
-  void leave_lagging_node(Edge& edge);
+  void choose_feed_node(Edge& edge);
   void send_first_batch(Edge& edge, Tick tick, BenchmarkPhase phase);
   void send_request(const Edge& edge, ByteView commands, bool should_ping) const;
   void handle_message(Edge& edge, ByteView message);
@@ -73,8 +83,7 @@ class SyntheticEdges {
   const std::atomic<BenchmarkPhase>& phase_;
   LocalNode local_node_;
   std::deque<Edge> edges_;
-  /// The last tick that each feed node has sent to any of the edges.
-  std::map<NodeId, std::pair<const LogicConfig*, Tick>> node_ticks_;
+  std::deque<Standby> standbys_;
   TickClock clock_;
   Duration round_trip_min_ = Duration::max();
   DriverStatistics statistics_;
