@@ -174,11 +174,15 @@ class LargeWorld:
     def wait_for_snapshots(self) -> None:
         paths = [self.config_path.parent / self.nodes[node_id]["data_directory"] / "snapshot"
                  for node_id in self.node_ids]
+
+        def find_inode(path: Path) -> int | None:
+            return path.stat().st_ino if path.exists() else None
+
         # Each new snapshot is a new file.
-        inodes = {path: path.stat().st_ino for path in paths}
+        inodes = {path: find_inode(path) for path in paths}
 
         def have_all_changed() -> bool:
-            for path in [path for path, inode in inodes.items() if path.stat().st_ino != inode]:
+            for path in [path for path, inode in inodes.items() if find_inode(path) != inode]:
                 del inodes[path]
             return not inodes
 
