@@ -23,6 +23,7 @@ serial apply in a tick of 16.7.
   and the node then speculates after the timers for 60 entries.
 - Rules can see an entity whose timer is due. [The manual](../docs/rules.md#thread-safe-rules) states that.
 - A long entry no longer blocks Raft, so inputs may take 95% of a tick instead of 80%. A slow follower now acknowledges in time, so the leader also watches how far the voters' hashes trail its own.
+- A replay of over 64 entries speculates only after the timers, since a turn of the event loop per entry can cost more than the entry.
 - The leader frees its records of applied inputs while the next entry's rules run. That was 1 ms between two entries at the target.
 
 ## Stolen CPU time
@@ -34,8 +35,8 @@ estimate charged that to each input, and smaller entries then made it worse. The
 ## Tests
 
 `ParallelApply.equals_serial_apply_if_inputs_run_ahead_of_their_entry_or_another` prepares the right entry, or one with other payloads, missing inputs or another tick, and writes a snapshot while the threads run.
-It and the earlier comparisons pass under ThreadSanitizer. `EarlySpeculation` blocks a leader's rules for 300 ms, during which the other voters continue.
+It fails if the timers' writes or the payloads are not compared. It and the earlier comparisons pass under ThreadSanitizer. `EarlySpeculation` blocks a leader's rules for 300 ms, during which the other voters continue.
 
-## Question for several machines
+## Result
 
-Do six voters and eight learners hold 100,000 players? Each of the 14 nodes needs 5.4 cores for the rules alone, which one machine of 32 cores does not have.
+[The runs](logic-tier-on-machines.md) miss their targets. The update p99 of 40,000 players at 10 µs fell from 26.6 to about 25.3 ms, together with the feed's changes.

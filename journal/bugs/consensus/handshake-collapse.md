@@ -6,3 +6,4 @@
 connected again. All work was then wasted.
 
 **Fix.** Later steps go first, and first steps are taken newest first. Test: `HandshakeQueue.completes_all_handshakes_of_a_burst_that_outlasts_their_timeout`.
+In one repetition at a load average of 70, the edges had subscribed and their players were joining after 28 s.

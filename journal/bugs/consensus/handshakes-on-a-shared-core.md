@@ -8,5 +8,5 @@ The pool had four threads, since it counted the machine's cores and not the proc
 **Fix.** The pool follows the affinity mask, and its threads add 10 to their niceness. The idle class was rejected: beside any other busy process, a handshake would then outlast its 2 s timeout.
 Test: `ConnectionTest.a_handshake_thread_has_a_lower_priority_than_the_event_loop`.
 
-**Not shown.** The repetition with 120 edges had 42% stolen time, and its emulated network ran up to 174 ms late on saturated cores. Acknowledgements took up to 1.7 s instead of 2.1, and the waits in the run queue were
-130 to 1,340 ms. Stolen time counts among those, so neither run proves or refutes this cause. It needs a quiet machine.
+**Result.** On a quiet machine, with this fix and [the order of the steps](handshake-collapse.md), 236 edges reconnected five times within 1.5 s each. Acknowledgements took at most 99 ms, no gap exceeded 16 ms, and the Raft thread waited 76 to 111 ms in the
+run queue per burst. Earlier repetitions had 42% stolen time, and showed nothing.
