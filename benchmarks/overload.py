@@ -84,13 +84,34 @@ def start_two_busy_loops(cluster: LoadCluster) -> None:
         cluster.start_process("busy-loop", [0], "sh", "-c", "while :; do :; done")
 
 
-def limit_egress(_: LoadCluster) -> None:
-    """Limits the datagrams of s1 to 100 Mbit/s, behind a queue of 50 ms."""
-    for command in ("qdisc add dev lo root handle 1: htb",
-                    "class add dev lo parent 1: classid 1:1 htb rate 100mbit burst 32kb cburst 32kb quantum 60000",
-                    "qdisc add dev lo parent 1:1 bfifo limit 625000",
-                    f"filter add dev lo parent 1: protocol ip u32 match ip sport {EDGE_PORT} 0xffff flowid 1:1"):
-        subprocess.run(["tc", *command.split()], check=True)
+@dataclass(frozen=True)
+class EgressLimit:
+    """Limits the datagrams of s1 to 100 Mbit/s."""
+
+    commands: Sequence[str]
+
+    def __call__(self, _: LoadCluster) -> None:
+        for command in self.commands:
+            subprocess.run(command.split(), check=True)
+
+
+def create_shaper(class_options: str, queue_options: str) -> EgressLimit:
+    return EgressLimit(["tc qdisc add dev lo root handle 1: htb",
+                        f"tc class add dev lo parent 1: classid 1:1 htb {class_options} quantum 60000",
+                        f"tc qdisc add dev lo parent 1:1 {queue_options}",
+                        f"tc filter add dev lo parent 1: protocol ip u32 match ip sport {EDGE_PORT} 0xffff flowid 1:1"])
+
+
+SHAPER = create_shaper("rate 100mbit burst 32kb cburst 32kb", "bfifo limit 625000")
+"""Its queue holds 50 ms."""
+SHALLOW_SHAPER = create_shaper("rate 10gbit", "tbf rate 100mbit burst 1600 limit 30000")
+"""It segments the messages of UDP_SEGMENT, and does not report those that it drops in part."""
+POLICER = EgressLimit(["nft add table ip policer",
+                       "nft add chain ip policer input { type filter hook input priority 0 ; }",
+                       f"nft add rule ip policer input udp sport {EDGE_PORT} "
+                       "limit rate over 12500 kbytes/second burst 1 kbytes drop",
+                       "ip link set lo gso_max_segs 1"])
+"""It drops at the receiver, so the edge's socket shows nothing."""
 
 
 @dataclass(frozen=True)
@@ -120,10 +141,12 @@ COSTLY_EDGES = [Edge([core], extra_toml="render_serial_cost = 100") for core in 
 EXPERIMENTS = {
     "herd": Experiment(ONE_EDGE, create_herd(400, 3000), first_measured_s=ONSET_S),
     "quota": Experiment(ONE_EDGE, create_herd(80, 400), lambda cluster: set_quota(cluster, 0.3), ONSET_S),
-    "interface": Experiment([Edge([0], extra_toml="egress_mbit_per_s = 100")], create_herd(100, 300), limit_egress,
+    "interface": Experiment([Edge([0], extra_toml="egress_mbit_per_s = 100")], create_herd(100, 300), SHAPER,
                             ONSET_S),
-    "shaped-ramp": Experiment(ONE_EDGE, create_herd(100, 300, 10), limit_egress, ONSET_S),
-    "shaped-herd": Experiment(ONE_EDGE, create_herd(100, 300), limit_egress, ONSET_S),
+    "shaped-ramp": Experiment(ONE_EDGE, create_herd(100, 300, 10), SHAPER, ONSET_S),
+    "shaped-herd": Experiment(ONE_EDGE, create_herd(100, 300), SHAPER, ONSET_S),
+    "shallow-ramp": Experiment(ONE_EDGE, create_herd(100, 300, 10), SHALLOW_SHAPER, ONSET_S),
+    "policed-ramp": Experiment(ONE_EDGE, create_herd(100, 300, 10), POLICER, ONSET_S),
     "evacuation-quota": Experiment(TWO_EDGES, create_residents(140), lower_quota),
     "evacuation-quarter": Experiment(TWO_EDGES, create_residents(140), lambda cluster: lower_quota(cluster, 0.25)),
     "evacuation-stop": Experiment(TWO_EDGES, create_residents(140), stop_periodically),
@@ -200,7 +223,7 @@ def main() -> int:
     results = []
     for name in arguments.experiments:
         os.sched_setaffinity(0, ALLOWED_CORES)
-        if EXPERIMENTS[name].apply_limit is limit_egress and not arguments.in_namespace:
+        if isinstance(EXPERIMENTS[name].apply_limit, EgressLimit) and not arguments.in_namespace:
             results.append(subprocess.call(["unshare", "--net", sys.executable, *sys.argv, "--in-namespace",
                                             "--experiments", name]) == 0)
             continue

@@ -51,6 +51,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [Datagrams without a session id](unlinkable-datagrams.md)
 - [Loss recovery](loss-recovery.md)
 - [Rate control, queues and delay spikes](rate-control.md)
+- [One congestion controller](congestion-control.md)
 - [Carrying frames that depend on each other](stream-transport.md)
 - [What a loss costs a chain of references](reference-chains.md)
 - [The frame codec](frame-codec.md)

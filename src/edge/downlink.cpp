@@ -14,6 +14,8 @@ constexpr Duration resend_interval_min = 3ms;
 /// A resend takes these from the allowance, which gains one second per second.
 constexpr Duration resend_cost = 2 * tick_period;
 constexpr Duration extra_shards_cost = 4 * tick_period;
+/// The resends of this many instances may coincide by chance.
+constexpr std::size_t independent_instance_count = 16;
 /// A frame without parity gets extra shards only if the last resend is this long ago, as on a link that rarely loses
 /// one.
 constexpr Duration isolated_loss_interval = 1s;
@@ -45,13 +47,21 @@ Downlink::Downlink(const InstanceRecord& record, WorkerContext& context)
       record_(record),
       address_(record.address),
       retained_frames_(retained_frame_count),
-      pacer_(context.poll_interval) {}
+      pacer_(context.poll_interval) {
+  ++context_.downlink_count;
+}
+
+Downlink::~Downlink() {
+  set_path_long(false);
+  --context_.downlink_count;
+}
 
 std::optional<ByteView> Downlink::open_datagram(TimePoint now, const Address& source, MutableByteView datagram) {
   const std::optional<OpenedDatagram> opened = cipher_.open(datagram);
   if (!opened) {
     return std::nullopt;
   }
+  received_size_ += datagram.size() + ip_udp_header_size;
   if (opened->is_newest && source != address_) {
     validate_path(now, source, datagram.size());
   }
@@ -94,6 +104,21 @@ void Downlink::handle_update(TimePoint now, const StreamUpdate& update) {
   should_send_pairs_ = update.should_send_pairs;
   blocked_tick_ = std::max<Tick>(blocked_tick_, update.feedback.blocked_tick);
   pacer_.set_rate(update.pacing_kbit_per_s);
+  if (const std::size_t sent_size = std::exchange(unreported_size_, 0); update.received_size > 0) {
+    record_losses(update, sent_size);
+  }
+}
+
+void Downlink::record_losses(const StreamUpdate& update, std::size_t sent_size) {
+  context_.counters.lossy_sent_bytes.add(sent_size);
+  context_.counters.lossy_received_bytes.add(
+      std::min<std::size_t>(update.received_size, 2 * sent_size + datagram_size_max));
+  // One vote per transmission keeps a client from outweighing the others.
+  if (sent_size == 0) {
+    return;
+  }
+  context_.counters.tail_losses.add(update.tail_loss_count > update.head_loss_count ? 1 : 0);
+  context_.counters.head_losses.add(update.head_loss_count > update.tail_loss_count ? 1 : 0);
 }
 
 TimePoint Downlink::record_uplink_delay(TimePoint now, Duration send_time) {
@@ -155,12 +180,25 @@ void Downlink::handle_resend(TimePoint now, const ResendRequest& resend) {
     // should have arrived before its start.
     const bool may_be_held =
         stall_end_time_ > send_time_max && send_time + round_trip > stall_start_time_ && request.tick >= blocked_tick_;
+    const bool is_loss_proven = request.tick < blocked_tick_ || missing_count < RepeatedRequest{}.missing_shard_count;
     if (retained.header.tick == request.tick && !retained.padded_payload.empty() && send_time <= send_time_max &&
         !may_be_held && now - retained.send_time >= resend_interval_min &&
-        resend_allowance_.get_balance(now) >= resend_cost && missing_count > 0 && !pacer_.has_shard(request.tick)) {
+        resend_allowance_.get_balance(now) >= resend_cost && missing_count > 0 && !pacer_.has_shard(request.tick) &&
+        (is_loss_proven || try_charge_speculative_resend(now))) {
       resend_frame(now, retained, missing_count, resend.extra_shard_count_max);
     }
   }
+}
+
+bool Downlink::try_charge_speculative_resend(TimePoint now) {
+  // A shared queue makes all clients ask at once for frames that are only late. The allowance covers each instance
+  // once, and then every second frame.
+  const Duration cost = resend_cost / static_cast<std::int64_t>(context_.downlink_count + independent_instance_count);
+  if (context_.speculative_resend_allowance.get_balance(now) < cost) {
+    return false;
+  }
+  context_.speculative_resend_allowance.spend(now, cost);
+  return true;
 }
 
 void Downlink::resend_frame(TimePoint now, RetainedFrame& retained, std::size_t missing_count,
@@ -171,7 +209,8 @@ void Downlink::resend_frame(TimePoint now, RetainedFrame& retained, std::size_t 
   const bool may_be_burst = now - std::exchange(resend_time_, now) >= isolated_loss_interval || is_burst;
   // The first resends of a burst are the largest, since a short slack leaves time for no others.
   const Duration spent = resend_allowance_max - resend_allowance_.get_balance(now);
-  const bool is_overloaded = context_.is_late(now) || context_.get_send_queue_time(now) > Duration{};
+  const bool is_overloaded = context_.is_late(now) || context_.get_send_queue_time(now) > Duration{} ||
+                             context_.speculative_resend_allowance.get_balance(now) < tick_period;
   const std::size_t extra_count = !may_be_burst || is_overloaded              ? 0
                                   : is_burst && spent < 2 * extra_shards_cost ? 2 * resend_extra_shard_count
                                   : spent < resend_allowance_max / 3          ? resend_extra_shard_count
@@ -262,6 +301,7 @@ void Downlink::seal_message(const DownlinkMessage& message) {
 void Downlink::send_datagrams(const Address& address, std::size_t segment_size) {
   context_.sender.send_segments(address, context_.datagrams, segment_size);
   context_.counters.sent_bytes.add(context_.datagrams.size());
+  unreported_size_ += context_.datagrams.size();
   context_.datagrams.clear();
 }
 

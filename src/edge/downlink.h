@@ -14,7 +14,7 @@ class Downlink {
   Downlink(const InstanceRecord& record, WorkerContext& context);
   Downlink(const Downlink&) = delete;
   Downlink& operator=(const Downlink&) = delete;
-  ~Downlink() { set_path_long(false); }
+  ~Downlink();
 
   /// Authenticates and decrypts datagram. If it came from a new address, it starts to validate that address.
   [[nodiscard]] std::optional<ByteView> open_datagram(TimePoint now, const Address& source, MutableByteView datagram);
@@ -41,6 +41,8 @@ class Downlink {
   /// Sends the next burst of the shards that wait, if it is due.
   void send_paced_shards(TimePoint now);
   [[nodiscard]] bool has_backlog() const { return !pacer_.is_empty(); }
+  /// See StreamStatus::received_size.
+  [[nodiscard]] std::uint16_t get_received_size() const { return received_size_; }
 
  private:
   static constexpr Duration resend_allowance_max = 6s;
@@ -61,6 +63,9 @@ class Downlink {
 
   void validate_path(TimePoint now, const Address& address, std::size_t received_size);
   void set_path_long(bool is_path_long);
+  void record_losses(const StreamUpdate& update, std::size_t sent_size);
+  /// Takes one resend from WorkerContext::speculative_resend_allowance, or returns false.
+  [[nodiscard]] bool try_charge_speculative_resend(TimePoint now);
   /// send_time is on the client's clock. Returns when the message would have arrived without any queue.
   TimePoint record_uplink_delay(TimePoint now, Duration send_time);
   /// Sends missing_count new parity shards of each block, and up to extra_count_max more against a loss burst.
@@ -82,6 +87,8 @@ class Downlink {
   std::size_t parity_count_ = 0;
   bool should_send_pairs_ = false;
   bool is_path_long_ = false;
+  std::uint16_t received_size_ = 0;
+  std::size_t unreported_size_ = 0;  ///< The bytes that were sent since the last update.
   /// Indexed by tick modulo size.
   std::vector<RetainedFrame> retained_frames_;
   BurstAllowance resend_allowance_{resend_allowance_max};

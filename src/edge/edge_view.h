@@ -55,6 +55,8 @@ struct EdgeView {
   bool is_egress_limited = false;
   /// It has recently done so, and the parity that clients ask for after those losses would overload it again.
   bool is_parity_disabled = false;
+  /// The link's limit may remain even if its estimate has expired, so the edge sends no second renderings.
+  bool has_recent_egress_limit = false;
   /// false while the directory assigns this site's id to another edge.
   bool is_site_owner = true;
   std::shared_ptr<const EncodedSiteUpdate> site_update;

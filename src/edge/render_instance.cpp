@@ -241,7 +241,9 @@ StreamStatus RenderInstance::create_status(TimePoint now) {
                       .has_second_rendering =
                           context_.game.get_profile().has_second_rendering && context_.has_room_for_second_renderings,
                       .stored_report_sequence = report_receiver_.take_confirmation(),
-                      .pause_ms = view.pause_ms};
+                      .received_size = downlink_.get_received_size(),
+                      .pause_ms = view.pause_ms,
+                      .is_egress_limited = view.is_parity_disabled};
   if (now < view.drain_deadline) {
     status.drain_remaining_ms = static_cast<std::uint32_t>((view.drain_deadline - now) / 1ms);
   }

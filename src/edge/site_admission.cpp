@@ -9,24 +9,11 @@ constexpr Duration refusal_retry_delay = 2s;
 constexpr Duration session_admission_interval = 50ms;
 /// After a feed lag, all instances resume at once.
 constexpr Duration feed_settling_time = 1s;
-constexpr Duration egress_limit_time = 100ms;
-/// Outlasts the clients' memory of a loss.
-constexpr Duration egress_failure_memory = 30s;
 /// See LoadSample::has_arrival_burst.
 constexpr double arrival_burst_share = 0.05;
 constexpr Duration arrival_time_constant = 500ms;
 /// An effect that all players see doubles all their frames at once, so arrivals get only this share of the link.
 constexpr double link_arrival_share = 0.5;
-/// Sessions leave a lasting limit down to this share. It exceeds link_arrival_share, so that they do not return.
-constexpr double link_resident_share = 0.55;
-/// Above link_arrival_share, recent arrivals may take this share of a suspected speed. A peak then reveals a remaining
-/// limit before the mean load exceeds it.
-constexpr double link_step_share = 0.04;
-/// While a limit of the link is suspected, recent arrivals may equal the other instances or this count. The link is
-/// then measured again before the least frame rate of the excess would fill it.
-constexpr double ramp_arrival_count_min = 64;
-/// Before that, the link must carry the residents at their full frame rate for this long.
-constexpr Duration link_test_time = 300ms;
 
 /// Adds amount to credit, then takes its integer part and returns that, up to count_max.
 std::size_t take_due_count(double& credit, double amount, std::size_t count_max) {
@@ -55,11 +42,7 @@ void SiteAdmission::handle_overflow(TimePoint now, AttemptKind kind) {
   }
   policy_.claim_headroom(now, kind);
   controller_.request_trial(now, kind);
-  // A failed test of the link costs every resident frames, so a join does not repeat it.
-  const bool is_recurring = std::isfinite(estimator_.get_link_speed().get_recurring_bytes_per_s());
-  if ((kind == AttemptKind::recovery || !is_recurring) && estimator_.try_discard_link_speed()) {
-    controller_.discard_capacity_history();
-  }
+  egress_.request_probe(now, kind);
 }
 
 SiteStatus SiteAdmission::get_site_status(TimePoint now, bool is_overflow_join) const {
@@ -251,7 +234,7 @@ void SiteAdmission::update_capacity(TimePoint now, LoadSample& sample) {
   CapacityEstimate capacity = estimator_.get_estimate();
   capacity.placeable_instance_count_max = static_cast<std::uint32_t>(controller_.update_worker_capacities());
   capacity.is_saturated |= controller_.get_edge_margin().is_overloaded();
-  reserve_link_slack(now, capacity);
+  reserve_link_slack(capacity);
   policy_.set_capacity(capacity);
   // The speed of a shaped link shows only once the admitted sessions exceed it.
   controller_.regulate_load(
@@ -268,15 +251,11 @@ void SiteAdmission::regulate_load(TimePoint now, LoadSample sample) {
     sample.renderer_work = site_.renderer_pool->take_work();
     estimator_.set_renderer_count_max(site_.renderer_pool->get_renderer_count_max());
   }
-  if (find_delivery_failure(sample) == SlowCause::egress) {
-    congestion_.record_socket_saturation(now);
-  }
-  congestion_.record_loss(now, table.compute_median_loss_share());
-  sample.host.overflow_byte_count = std::max(
-      sample.host.overflow_byte_count,
-      static_cast<std::uint64_t>(congestion_.get_overflow_share() * static_cast<double>(sample.work.sent_byte_count)));
-  if (find_delivery_failure(sample) == SlowCause::egress) {
-    egress_failure_time_ = now;
+  const bool was_link_limited = egress_.get_controller().is_limited();
+  egress_.record_sample(now, sample, table.compute_median_loss_share(), limited_instance_count_ > 0);
+  // Frame rates follow a probe of the link without delay.
+  if (was_link_limited && !egress_.get_controller().is_holding() && estimator_.get_estimate().limit_name == "egress") {
+    controller_.discard_capacity_history();
   }
   excuse_feed_outage(now, sample);
   update_capacity(now, sample);
@@ -286,7 +265,6 @@ void SiteAdmission::regulate_load(TimePoint now, LoadSample sample) {
       stall_monitor_.is_stalling(now) || controller_.get_supply().get_measurement_time() > now - sample.interval);
   evacuate_sessions(now);
   limit_frame_rates();
-  rate_limit_time_ = controller_.get_edge_margin().get_frame_rate_limit().instance_count > 0 ? now : rate_limit_time_;
   if (policy_.get_excess_count() > 0) {
     table.drop_newest_twin();
   }
@@ -313,7 +291,7 @@ void SiteAdmission::shed_sessions() {
                                   controller_.get_worker_departure_counts());
 }
 
-void SiteAdmission::reserve_link_slack(TimePoint now, CapacityEstimate& capacity) const {
+void SiteAdmission::reserve_link_slack(CapacityEstimate& capacity) const {
   // The slack stops arrivals, and sheds nobody.
   const double count_max = std::max(static_cast<double>(site_.table.get_size()),
                                     link_arrival_share * estimator_.get_link_instance_count_max());
@@ -321,42 +299,19 @@ void SiteAdmission::reserve_link_slack(TimePoint now, CapacityEstimate& capacity
     count = static_cast<std::uint32_t>(std::min<double>(count, count_max));
   };
   apply_limit(capacity.peak_cost_instance_count_max);
-  const LinkSpeedMeter& link_speed = estimator_.get_link_speed();
-  if (now - egress_failure_time_ < egress_limit_time || std::isfinite(link_speed.get_bytes_per_s())) {
+  if (egress_.is_saturated() || egress_.get_controller().is_limited()) {
     apply_limit(capacity.instance_count_max);
-  }
-  if (site_.settings.is_admission_enabled && link_speed.is_limit_suspected()) {
-    ramp_arrivals(now, capacity);
-  }
-}
-
-void SiteAdmission::ramp_arrivals(TimePoint now, CapacityEstimate& capacity) const {
-  const LinkSpeedMeter& link_speed = estimator_.get_link_speed();
-  const double resident_count = std::max(static_cast<double>(site_.table.get_size()) - recent_arrival_count_, 0.0);
-  const bool is_link_tested = now - rate_limit_time_ >= link_test_time;
-  const double doubled_count = resident_count + (is_link_tested ? std::max(resident_count, ramp_arrival_count_min) : 0);
-  // These three are infinite once the link has carried more than the suspected speed.
-  const double link_count = estimator_.count_link_instances(link_speed.get_suspected_bytes_per_s());
-  const double safe_count = link_arrival_share * site_.settings.utilization_max * link_count;
-  const double stepped_count =
-      std::max(safe_count, std::round(resident_count + std::max(link_step_share * link_count, 1.0)));
-  const bool is_recurring = std::isfinite(link_speed.get_recurring_bytes_per_s());
-  capacity.optional_instance_count_max =
-      std::min(capacity.optional_instance_count_max, is_recurring ? safe_count : stepped_count);
-  capacity.ramp_instance_count_max =
-      static_cast<std::uint32_t>(link_speed.is_limit_recent() ? std::min(doubled_count, stepped_count) : doubled_count);
-  if (is_recurring || (link_speed.is_limit_recent() && std::isfinite(link_count))) {
-    capacity.recovery_ramp_instance_count_max = static_cast<std::uint32_t>(doubled_count);
   }
 }
 
 std::size_t SiteAdmission::count_link_departures() const {
-  const LinkSpeedMeter& link_speed = estimator_.get_link_speed();
-  if (!link_speed.is_limit_lasting()) {
+  const CongestionController& link = egress_.get_controller();
+  if (!link.is_limited() || link.get_limit_duration() < CongestionController::demand_hold_time_max) {
     return 0;
   }
+  // It exceeds the count at which arrivals stop by the slack of utilization_max, so the sessions do not return.
   const double count_max =
-      link_resident_share * estimator_.count_link_instances(link_speed.get_suspected_bytes_per_s());
+      link_arrival_share * estimator_.get_link_instance_count_max() / site_.settings.utilization_max;
   return static_cast<std::size_t>(std::max(static_cast<double>(site_.table.get_size()) - count_max, 0.0));
 }
 
@@ -388,8 +343,9 @@ void SiteAdmission::fill_view(TimePoint now, EdgeView& view) const {
   view.is_headroom_claimed = policy_.is_headroom_claimed(now);
   view.is_slow = !drain_rate_ && rating_.get_slow_cause();
   view.lateness_ms = get_lateness_ms();
-  view.is_egress_limited = congestion_.should_withhold_repairs() || now - egress_failure_time_ < egress_limit_time;
-  view.is_parity_disabled = view.is_egress_limited || now - egress_failure_time_ < egress_failure_memory;
+  view.is_egress_limited = egress_.is_saturated();
+  view.is_parity_disabled = egress_.should_withhold_parity();
+  view.has_recent_egress_limit = egress_.has_recent_limit();
 }
 
 void SiteAdmission::fill_statistics(EdgeStatistics& statistics) const {

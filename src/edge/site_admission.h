@@ -1,8 +1,8 @@
 #pragma once
 
 #include "edge/admission/admission_policy.h"
-#include "edge/admission/congestion_detector.h"
 #include "edge/admission/cpu_controller.h"
+#include "edge/admission/egress_budget.h"
 #include "edge/admission/server_rating.h"
 #include "edge/feed_lag_monitor.h"
 #include "edge/handshake_server.h"
@@ -72,9 +72,7 @@ class SiteAdmission final : public AdmissionHandler {
   /// Removes from sample the lateness that says nothing about this server.
   void excuse_feed_outage(TimePoint now, LoadSample& sample);
   void update_capacity(TimePoint now, LoadSample& sample);
-  void reserve_link_slack(TimePoint now, CapacityEstimate& capacity) const;
-  /// Limits the growth of the load while a limit of the link is suspected.
-  void ramp_arrivals(TimePoint now, CapacityEstimate& capacity) const;
+  void reserve_link_slack(CapacityEstimate& capacity) const;
   /// Returns how many sessions must leave so that peaks of the frame size fit a lasting limit of the link.
   [[nodiscard]] std::size_t count_link_departures() const;
   void limit_frame_rates();
@@ -89,11 +87,9 @@ class SiteAdmission final : public AdmissionHandler {
   ServerRating rating_;
   StallMonitor stall_monitor_;
   bool is_trial_running_ = false;  ///< As of the capacity of policy_. See CpuSupply.
-  CongestionDetector congestion_;
+  EgressBudget egress_;
   TimePoint feed_lag_time_ = distant_past;
   std::size_t limited_instance_count_ = 0;
-  TimePoint egress_failure_time_ = distant_past;
-  TimePoint rate_limit_time_ = distant_past;  ///< When the edge as a whole last limited a frame rate.
   /// The highest instance count of the current evacuation, and the number of evacuations that are due.
   std::size_t slow_instance_count_ = 0;
   double evacuation_credit_ = 0;

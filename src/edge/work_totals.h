@@ -25,6 +25,11 @@ struct WorkTotals {
   std::uint64_t sent_byte_count = 0;
   /// How long due frames waited for room in a send queue.
   Duration link_wait_time{};
+  /// The bytes that were sent to the clients that report a loss, and those that they have received. See LossCounts.
+  std::uint64_t lossy_sent_byte_count = 0;
+  std::uint64_t lossy_received_byte_count = 0;
+  std::uint64_t tail_loss_count = 0;
+  std::uint64_t head_loss_count = 0;
 };
 
 /// Applies operation to each pair of fields.
@@ -34,7 +39,11 @@ WorkTotals combine_work(const WorkTotals& left, const WorkTotals& right, const a
           operation(left.tick_count, right.tick_count),
           operation(left.missed_tick_count, right.missed_tick_count),
           operation(left.sent_byte_count, right.sent_byte_count),
-          operation(left.link_wait_time, right.link_wait_time)};
+          operation(left.link_wait_time, right.link_wait_time),
+          operation(left.lossy_sent_byte_count, right.lossy_sent_byte_count),
+          operation(left.lossy_received_byte_count, right.lossy_received_byte_count),
+          operation(left.tail_loss_count, right.tail_loss_count),
+          operation(left.head_loss_count, right.head_loss_count)};
 }
 
 inline WorkTotals sum_work(const std::vector<WorkTotals>& worker_work) {
@@ -52,7 +61,7 @@ struct HostSample {
   Duration gateway_time{};  ///< The part that one thread takes to relay the browsers' datagrams.
   Duration handshake_time{};
   std::uint64_t receive_drop_count = 0;
-  /// The part of WorkTotals::sent_byte_count that did not fit the kernel's queues.
+  /// The part of WorkTotals::sent_byte_count that did not fit the kernel's queues, as far as the kernel reports it.
   std::uint64_t overflow_byte_count = 0;
 
   // Current values.

@@ -13,6 +13,7 @@
 #include "edge/renderers/encoding_pacer.h"
 #include "edge/stalls/stall_report_limiter.h"
 #include "protocol/aligned_bytes.h"
+#include "protocol/burst_allowance.h"
 #include "protocol/datagram.h"
 
 namespace twinrender {
@@ -96,6 +97,11 @@ struct WorkerCounters {
   Counter renderer_failures;
   /// Counts each entry into and each return from the game's code, so it is odd during a call.
   Counter game_call_transitions;
+  /// See WorkTotals::lossy_sent_byte_count.
+  Counter lossy_sent_bytes;
+  Counter lossy_received_bytes;
+  Counter tail_losses;
+  Counter head_losses;
 };
 
 /// What the instances of one worker share. Only that worker's thread uses it.
@@ -104,7 +110,7 @@ struct WorkerContext {
   [[nodiscard]] bool is_late(TimePoint now) const { return now < lateness_end_time; }
   /// True if neither the edge's CPU nor its link has shown a limit, so the worker may start optional work.
   [[nodiscard]] bool has_spare_capacity(TimePoint now) const {
-    return !is_late(now) && !view->is_parity_disabled && get_send_queue_time(now) == Duration{};
+    return !is_late(now) && !view->has_recent_egress_limit && get_send_queue_time(now) == Duration{};
   }
   /// Returns about how long recent datagrams have waited in the kernel. See SendQueueLimit.
   [[nodiscard]] Duration get_send_queue_time(TimePoint now) const {
@@ -142,6 +148,9 @@ struct WorkerContext {
   std::uint8_t render_latency_ms = 0;  ///< Of the pooled renderer that last completed a frame.
   TimePoint lateness_end_time = distant_past;
   TimePoint link_wait_end_time = distant_past;
+  /// Limits the resends of frames that may only be late. See Downlink::handle_resend().
+  BurstAllowance speculative_resend_allowance{2 * tick_period};
+  std::size_t downlink_count = 0;
   std::size_t long_path_count = 0;  ///< Of the instances whose last update had StreamUpdate::is_path_long.
   bool are_paths_long = false;
 

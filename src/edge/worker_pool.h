@@ -32,7 +32,9 @@ class WorkerPool {
       const WorkerCounters& counters = workers_[index]->get_counters();
       const WorkTotals totals{Duration(counters.busy_ns.get_value()), counters.rendered_frames.get_value(),
                               counters.run_ticks.get_value(),         counters.missed_ticks.get_value(),
-                              counters.sent_bytes.get_value(),        Duration(counters.link_wait_ns.get_value())};
+                              counters.sent_bytes.get_value(),        Duration(counters.link_wait_ns.get_value()),
+                              counters.lossy_sent_bytes.get_value(),  counters.lossy_received_bytes.get_value(),
+                              counters.tail_losses.get_value(),       counters.head_losses.get_value()};
       work.push_back(combine_work(totals, std::exchange(baselines[index], totals), std::minus{}));
     }
     return work;

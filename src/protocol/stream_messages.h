@@ -137,11 +137,12 @@ struct StreamUpdate {
   std::uint32_t pacing_kbit_per_s = 0;
   std::uint8_t signature_percent = 0;  ///< See has_signature.
   bool is_path_long = false;           ///< The path is noisy, or longer than a direct radio link.
-  std::uint8_t loss_percent = 0;       ///< Of the stream's datagrams of about the last 0.5 s.
+  /// Of the stream's datagrams of about the last 0.5 s, or 0 if the session's own queue explains the loss.
+  std::uint8_t loss_percent = 0;
   /// The client cannot read its pictures, so it needs signatures even with a lossless codec.
   bool has_surfaces = false;
-  /// The stream's LossCounts since the previous update, unless the session's own queue explains them.
-  std::uint8_t lost_count = 0;
+  /// These three cover the time since the previous update, and are 0 unless loss_percent is above 0. See LossCounts.
+  std::uint32_t received_size = 0;
   std::uint8_t tail_loss_count = 0;
   std::uint8_t head_loss_count = 0;
 
@@ -151,7 +152,7 @@ struct StreamUpdate {
           self.inputs, self.stall_report, self.feedback, self.unacknowledged_tick_count_max,
           Compact(self.bitrate_kbit_per_s), self.should_send_checksum, self.should_send_pairs,
           Compact(self.pacing_kbit_per_s), self.signature_percent, self.is_path_long, self.loss_percent,
-          self.has_surfaces, self.lost_count, self.tail_loss_count, self.head_loss_count);
+          self.has_surfaces, self.received_size, self.tail_loss_count, self.head_loss_count);
   }
   static constexpr std::size_t fixed_field_count = 22;
 };
@@ -288,6 +289,8 @@ struct StreamStatus {
   std::uint16_t received_size = 0;
   /// The length of the pauses that the edge process has recently had again and again, or 0.
   std::uint8_t pause_ms = 0;
+  /// The link that the edge's sessions share has just been saturated, so recent losses are not the radio's.
+  bool is_egress_limited = false;
 
   [[nodiscard]] bool is_preparing() const { return phase == StreamPhase::loading || phase == StreamPhase::warming_up; }
 
@@ -298,7 +301,8 @@ struct StreamStatus {
           Compact(self.bitrate_max_kbit_per_s), self.is_edge_late, self.should_evacuate, self.frame_rate_max,
           self.has_send_backlog, self.are_paths_long, Compact(self.lateness_ms), self.phase,
           Compact(self.ready_delay_ms), self.render_latency_ms, self.has_second_rendering,
-          Compact(self.drain_remaining_ms), self.stored_report_sequence, self.received_size, self.pause_ms);
+          Compact(self.drain_remaining_ms), self.stored_report_sequence, self.received_size, self.pause_ms,
+          self.is_egress_limited);
   }
   static constexpr std::size_t fixed_field_count = 20;
 };

@@ -21,12 +21,13 @@ struct UdpOptions {
 
 /// Totals since the socket was opened, except for queued_byte_count.
 struct UdpCounters {
-  /// Datagrams that the kernel refused: a queue was full or it had no route.
+  /// Datagrams that the kernel refused: a queue was full or it had no route. This is a lower bound of the host's drops:
+  /// a queueing discipline reports neither a drop at its head, nor a message that it has segmented and dropped in part.
   std::uint64_t send_drop_count = 0;
   /// Messages that the kernel dropped since its receive buffer was full. A message holds several datagrams only with
   /// offload.
   std::uint64_t receive_drop_count = 0;
-  /// Bytes that did not fit the send buffer or, for a socket of a group, the interface's queue.
+  /// Bytes that did not fit the send buffer or, for a socket of a group, the interface's queue. Also a lower bound.
   std::uint64_t overflow_byte_count = 0;
   /// An estimate of the bytes that wait in those queues now.
   std::uint64_t queued_byte_count = 0;

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "client/rate/round_trip_estimator.h"
-#include "client/rate/uplink_controller.h"
+#include "client/rate/uplink_budget.h"
 #include "client/transport/loss_counter.h"
 
 namespace twinrender {
@@ -66,9 +66,9 @@ TEST_F(LinkEstimatorTest, the_capacity_outlasts_frames_without_pairs) {
 }
 
 TEST_F(LinkEstimatorTest, a_burst_counts_as_one_loss_and_an_outage_has_no_length) {
-  estimator.record_losses(send_time, 40, 0);
+  estimator.record_losses(send_time, {.lost_count = 40}, 0);
   EXPECT_EQ(estimator.update_estimate(send_time).mean_burst_length, 1);
-  estimator.record_losses(send_time, 6, 0);
+  estimator.record_losses(send_time, {.lost_count = 6}, 0);
   const LinkEstimate& link = estimator.update_estimate(send_time);
   EXPECT_EQ(link.mean_burst_length, 3.5);
   EXPECT_LT(link.loss_share, 0.01);
@@ -106,26 +106,6 @@ TEST(RoundTripEstimator, follows_a_longer_path_but_no_queue) {
   }
 }
 
-TEST(UplinkController, only_a_delay_that_keeps_rising_lowers_the_update_rate) {
-  UplinkController controller;
-  TimePoint now{100s};
-  Duration delay{};
-  const auto record_delays = [&](Duration duration, Duration step) {
-    for (const TimePoint end_time = now + duration; now < end_time; now += tick_period) {
-      controller.record_delay(now, delay += step);
-    }
-    return controller.get_update_interval();
-  };
-  record_delays(1s, {});
-  delay += 200ms;
-  EXPECT_EQ(record_delays(400ms, {}), 1);
-  EXPECT_EQ(record_delays(1s, 3ms), 6);
-  while (record_delays(tick_period, {}) > 1) {
-  }
-  EXPECT_EQ(record_delays(3 * tick_period, 10ms), 2);
-  EXPECT_EQ(record_delays(4s, {}), 1);
-}
-
 TEST(LossBurst, is_unexplained_only_if_it_is_consecutive_and_the_link_was_clean) {
   // Each of 120 ticks has 3 datagrams, and the one before the last loses two.
   const auto is_unexplained = [](const std::set<std::uint64_t>& lost_numbers) {
@@ -137,7 +117,7 @@ TEST(LossBurst, is_unexplained_only_if_it_is_consecutive_and_the_link_was_clean)
         counter.record_packet(number);
       }
       if (number % 3 == 2) {
-        estimator.record_losses(now += tick_period, counter.take_loss_count(), 2, counter.has_consecutive_losses());
+        estimator.record_losses(now += tick_period, counter.take_losses(), 2, counter.has_consecutive_losses());
       }
     }
     return estimator.update_estimate(now).has_unexplained_burst();

@@ -119,12 +119,5 @@ TEST_F(CapacityEstimation, does_not_charge_handshakes_to_the_sessions) {
   EXPECT_EQ(get_capacity(), 158U);
 }
 
-TEST_F(CapacityEstimation, infers_the_link_speed_from_the_bytes_that_the_kernel_accepts) {
-  host.overflow_byte_count = 50 * ticks_per_sample * frame_size;
-  record_load(200ms, 100, 100us);
-  EXPECT_EQ(get_capacity(), 47U);
-  EXPECT_EQ(estimator.get_estimate().limit_name, "egress");
-}
-
 }  // namespace
 }  // namespace twinrender

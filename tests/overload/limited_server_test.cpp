@@ -324,7 +324,7 @@ TEST_F(LimitedServer, known_issue_a_lasting_link_limit_beside_a_free_neighbor_af
   create_scenario(2, 0.1, 60);
   gaps.start_time = onset_time + 10s;
   double missed_percent = 0;
-  for (scenario.seed = 1; scenario.seed <= 10 && missed_percent <= missed_percent_max; ++scenario.seed) {
+  for (scenario.seed = 1; scenario.seed <= 50 && missed_percent <= missed_percent_max; ++scenario.seed) {
     gaps.players.clear();
     limit_link(false, 1.1);
     finish_run();
@@ -339,13 +339,13 @@ TEST_F(LimitedServer, a_waiting_join_floods_a_lasting_link_limit_at_most_once) {
   EXPECT_LE(count_link_floods(), 1);
 }
 
-TEST_F(LimitedServer, known_issue_a_waiting_recovery_floods_a_lasting_link_limit_at_most_once) {
+TEST_F(LimitedServer, a_waiting_recovery_floods_a_lasting_link_limit_at_most_once) {
   create_scenario(2, 0.1, 40);
   scenario.sites[1].max_sessions = 1;
   add_player(scenario, street_site_spacing_m, street_site_spacing_m);
   scenario.faults = {{.at_s = 15, .action = FaultAction::kill, .target = FaultTarget::edge_site, .target_index = 1}};
   const int flood_count = count_link_floods();
-  EXPECT_KNOWN_FAILURE(EXPECT_LE(flood_count, 1));
+  EXPECT_LE(flood_count, 1);
 }
 
 TEST_F(LimitedServer, admits_only_what_fits_single_workers) {
@@ -615,7 +615,7 @@ TEST_P(PathRateDip, frame_rates_return_within_15_s) {
   EXPECT_GE(measure_frame_rate_after_dip(), ticks_per_second - 1);
 }
 
-TEST_F(LimitedServer, known_issue_path_that_is_too_slow_without_repairs_is_not_flooded) {
+TEST_F(LimitedServer, a_path_that_is_too_slow_without_repairs_is_not_flooded) {
   scenario = create_street(1, 60);
   add_players(scenario, 12, 0, 0);
   const double bytes_per_s = congest_path();
@@ -623,7 +623,7 @@ TEST_F(LimitedServer, known_issue_path_that_is_too_slow_without_repairs_is_not_f
   cluster->advance_time(10s);
   const double load_ratio = count_sent_bytes(20s) / (20 * bytes_per_s);
   RecordProperty("load_ratio", std::to_string(load_ratio));
-  EXPECT_KNOWN_FAILURE(EXPECT_LT(load_ratio, 1.5));
+  EXPECT_LT(load_ratio, 1.5);
 }
 
 TEST_F(LimitedServer, a_path_with_a_queue_of_600_ms_is_not_flooded_15_s_after_a_dip) {
@@ -656,17 +656,17 @@ TEST_F(LimitedServer, a_path_with_a_queue_of_600_ms_is_not_flooded_15_s_after_a_
   EXPECT_LT(load_ratio, 1.5);
 }
 
-TEST_F(LimitedServer, known_issue_repairs_do_not_multiply_the_load_of_a_path_with_few_sessions) {
+TEST_F(LimitedServer, repairs_do_not_multiply_the_load_of_a_path_with_few_sessions) {
   scenario = create_street(1, 60);
   add_players(scenario, 6, 0, 0);
   const double bytes_per_s = congest_path();
   cluster->advance_time(4s);
   const double load_ratio = count_sent_bytes(20s) / (20 * bytes_per_s);
   RecordProperty("load_ratio", std::to_string(load_ratio));
-  EXPECT_KNOWN_FAILURE(EXPECT_LT(load_ratio, 1.5));
+  EXPECT_LT(load_ratio, 1.5);
 }
 
-TEST_F(LimitedServer, known_issue_repairs_do_not_multiply_the_load_of_a_path_with_under_half_of_the_sessions) {
+TEST_F(LimitedServer, repairs_do_not_multiply_the_load_of_a_path_with_under_half_of_the_sessions) {
   create_scenario(1, 0.1, 60);
   const double bytes_per_s = congest_path(0.4);
   cluster->advance_time(4s);
@@ -674,7 +674,23 @@ TEST_F(LimitedServer, known_issue_repairs_do_not_multiply_the_load_of_a_path_wit
   cluster->advance_time(20s);
   const double load_ratio = static_cast<double>(offered_byte_count) / (20 * bytes_per_s);
   RecordProperty("load_ratio", std::to_string(load_ratio));
-  EXPECT_KNOWN_FAILURE(EXPECT_LT(load_ratio, 1.5));
+  EXPECT_LT(load_ratio, 1.5);
+}
+
+TEST_F(LimitedServer, a_shared_queue_does_not_double_the_load) {
+  create_scenario(1, 0.1, 12);
+  for (int index = 0; index < 4; ++index) {
+    add_players(scenario, resident_count, 0, 0);
+  }
+  for (int index = 0; index < 8; ++index) {
+    scenario.link_events.push_back(
+        {.start_s = 4.0 + index, .end_s = 4.2 + index, .direction = LinkDirection::downlink, .is_stall = true});
+  }
+  run_until_onset(10800ms);
+  const double idle_byte_count = count_sent_bytes(200ms);
+  const double load_ratio = count_sent_bytes(200ms) / idle_byte_count;
+  RecordProperty("load_ratio", std::to_string(load_ratio));
+  EXPECT_LT(load_ratio, 2);
 }
 
 TEST_F(LimitedServer, keeps_its_capacity_after_a_radio_fade) {

@@ -1,7 +1,6 @@
 // Servers whose link or CPU is limited for a while.
 #include "overload_support.h"
 #include "support/creatures_fixture.h"
-#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -343,14 +342,14 @@ TEST_P(EndedLimit, a_quota_under_cpu_contention_ends_without_a_waiting_join) {
   expect_full_service();
 }
 
-using IdleEndedLimitKnownIssue = EndedLimit;
+using IdleEndedLimit = EndedLimit;
 
-INSTANTIATE_TEST_SUITE_P(Residents, IdleEndedLimitKnownIssue, testing::Values(0, 2));
+INSTANTIATE_TEST_SUITE_P(Residents, IdleEndedLimit, testing::Values(0, 2));
 
-TEST_P(IdleEndedLimitKnownIssue, a_join_tests_a_recurring_link_limit_at_once) {
+TEST_P(IdleEndedLimit, a_join_tests_a_recurring_link_limit_at_once) {
   final_count = player_count + 1;
   run_link_limit(limit_end_time + 1s);
-  EXPECT_KNOWN_FAILURE(expect_full_service(3s));
+  expect_full_service(3s);
 }
 
 using BusyEndedLimit = EndedLimit;

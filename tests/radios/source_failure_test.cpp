@@ -309,8 +309,8 @@ TEST_F(PendingInputs, recovery_on_a_slow_uplink_takes_under_2_s_after_a_tunnel) 
   EXPECT_TRUE(run_until_frame(*cluster, 2s));
 }
 
-// The 60 inputs of the largest size take 0.5 s of the link, but their repeats fill its queue.
-TEST_F(PendingInputs, known_issue_are_acknowledged_within_2_s_after_a_recovery_on_a_slow_uplink) {
+// The 60 inputs of the largest size take 0.5 s of the link.
+TEST_F(PendingInputs, are_acknowledged_within_2_s_after_a_recovery_on_a_slow_uplink) {
   const auto measure_backlog_duration = [&](std::size_t payload_size) {
     start_cluster(128);
     cluster->get_site("s1").crash();
@@ -327,7 +327,7 @@ TEST_F(PendingInputs, known_issue_are_acknowledged_within_2_s_after_a_recovery_o
   EXPECT_LT(measure_backlog_duration(1), 2s);
   const Duration backlog_duration = measure_backlog_duration(input_payload_size_max);
   RecordProperty("backlog_duration_ms", std::to_string(backlog_duration / 1ms));
-  EXPECT_KNOWN_FAILURE(EXPECT_LT(backlog_duration, 2s));
+  EXPECT_LT(backlog_duration, 2s);
 }
 
 TEST_F(PendingInputs, reach_a_source_whose_downlink_is_out) {
@@ -354,8 +354,7 @@ TEST_F(PendingInputs, reach_a_source_whose_downlink_is_out) {
   EXPECT_TRUE(run_until_applied(15s)) << "one cycle of the repeats covers the lost inputs";
 }
 
-// The pending inputs grow faster than the repeats advance, so their cycle never returns to a lost input.
-TEST_F(PendingInputs, known_issue_apply_within_3_s_in_a_downlink_outage_with_uplink_loss) {
+TEST_F(PendingInputs, apply_within_3_s_in_a_downlink_outage_with_uplink_loss) {
   const auto measure_input_delay_max = [&](double loss_probability) {
     constexpr Duration input_interval = 50ms;
     start_cluster(10'000);
@@ -386,7 +385,7 @@ TEST_F(PendingInputs, known_issue_apply_within_3_s_in_a_downlink_outage_with_upl
   EXPECT_LT(measure_input_delay_max(0), 500ms);
   const Duration input_delay_max = measure_input_delay_max(0.05);
   RecordProperty("input_delay_max_ms", std::to_string(input_delay_max / 1ms));
-  EXPECT_KNOWN_FAILURE(EXPECT_LT(input_delay_max, 3s));
+  EXPECT_LT(input_delay_max, 3s);
 }
 
 TEST(LossyRadio, outages_of_over_1_s_replace_no_healthy_source) {

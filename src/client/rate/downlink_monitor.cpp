@@ -14,12 +14,13 @@ ShardArrival DownlinkMonitor::record_shard(TimePoint now, std::uint64_t packet_n
   const auto excess_ms = static_cast<std::int16_t>(previous_send_time_ms_ + elapsed_ms - shard.send_time_ms);
   const TimePoint send_time = previous_send_time_ + (elapsed_ms - excess_ms) * 1ms;
   const Duration delay = now - send_time;
-  delay_->add_sample(send_time, delay);
+  const bool is_delay_rising = delay_->add_sample(send_time, delay);
 
   const auto size = static_cast<std::uint16_t>(shard.data.size() + packet_overhead_size);
   ShardArrival arrival{
       .packet_size = size,
       .excess_delay = delay - delay_->get_path_delay(),
+      .is_delay_rising = is_delay_rising,
       .pairs = record_packet({now, static_cast<std::uint32_t>(packet_number), shard.send_time_ms, size})};
   if (shard.tick > newest_tick_ && shard.payload_size > 0 && !shard.data.empty()) {
     newest_tick_ = shard.tick;

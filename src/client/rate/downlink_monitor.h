@@ -23,6 +23,7 @@ struct ShardArrival {
   std::size_t packet_size = 0;  ///< With the IP and UDP headers.
   /// The one-way delay minus the path's least.
   Duration excess_delay{};
+  bool is_delay_rising = false;  ///< See OneWayDelay::add_sample().
   /// Of the pairs that this shard completes with the datagrams that were sent just before and after it.
   PairSpacing pairs;
   /// The frame's, once per frame. Otherwise 0.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/rate/downlink_monitor.h"
+#include "protocol/congestion_controller.h"
 
 namespace twinrender {
 
@@ -11,12 +12,16 @@ inline constexpr double lossy_loss_share = 0.005;
 struct LinkEstimate {
   /// The inverse of the downlink's capacity, or 0 if no bottleneck has been measured.
   double ns_per_byte = 0;
+  /// True if that capacity is the estimate of a limit that only drops datagrams, and is being probed.
+  bool is_probing = false;
   /// How long a frame waits behind the session's own datagrams, or 0 if they form no queue.
   Duration queue_time{};
   /// A datagram has been lost since that queue formed.
   bool has_overflowed = false;
   /// Such a link delays frames more often than it loses them.
   bool has_recent_queue = false;
+  /// A queue has just grown, whichever flows have filled it.
+  bool has_growing_queue = false;
   /// How long a link with a recent queue has delivered nothing, or 0.
   Duration silence_time{};
   /// The largest frame occupies the link for longer than queue_time_min.
@@ -66,7 +71,10 @@ class LinkEstimator {
   /// excess_round_trip is one round trip minus the path's least.
   void record_round_trip(Duration excess_round_trip);
   /// Records how many datagrams one stream has lost in one tick, in which a frame had parity_count parity shards.
-  void record_losses(TimePoint now, std::uint64_t loss_count, int parity_count, bool are_consecutive = true);
+  void record_losses(TimePoint now, const LossCounts& losses, int parity_count, bool are_consecutive = true);
+
+  /// Discards the recent losses, which congestion has caused. Parity and resends would add to it.
+  void discard_losses();
 
   /// Call it at least once per tick.
   const LinkEstimate& update_estimate(TimePoint now);
@@ -78,6 +86,9 @@ class LinkEstimator {
   /// Detects that the session's own datagrams queue. A longer path or another flow's queue raises the delay too, but
   /// leaves a pair back to back, whereas a link that the session keeps busy spaces all datagrams alike.
   void update_queue(const ShardArrival& arrival, Duration spacing);
+
+  /// Passes sample_ to controller_ once it is long enough.
+  void complete_sample(TimePoint now);
 
   /// The shards since a frame last did not wait for an earlier one.
   struct BusyPeriod {
@@ -97,7 +108,13 @@ class LinkEstimator {
   double square_error_sum_ = 0;
   TimePoint pair_time_ = distant_past;
   BusyPeriod busy_;
+  /// Finds the limits that the spacing of pairs does not show: a policer, or a queue that is shared with other flows.
+  CongestionController controller_;
+  DeliverySample sample_;
+  TimePoint sample_start_time_ = never;
+  double pair_ns_per_byte_ = 0;  ///< Of capacity_ if that is significant, and otherwise 0.
   TimePoint queue_end_time_ = distant_past;
+  TimePoint queue_growth_time_ = distant_past;
   WindowedExtremum<double, std::greater<>> frame_size_max_{10s};
   double loss_weight_ = 0;  ///< The sum of the weights of the samples in LinkEstimate::loss_share.
   TimePoint loss_time_ = distant_past;

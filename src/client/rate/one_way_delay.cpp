@@ -21,7 +21,8 @@ bool OneWayDelay::add_sample(TimePoint send_time, Duration delay) {
     path_delay_ = greatest_delay - least_delay < queue_time_min ? least_delay : path_delay_;
     const Duration rise_min = queue_time_min / (std::ssize(window_delays_) - 1);
     const auto is_level = [&](Duration later, Duration earlier) { return later - earlier < rise_min; };
-    is_rising = std::ranges::adjacent_find(window_delays_, is_level) == window_delays_.end();
+    is_rising = window_delays_[0] - path_delay_ > tick_period &&
+                std::ranges::adjacent_find(window_delays_, is_level) == window_delays_.end();
     std::shift_right(window_delays_.begin(), window_delays_.end(), 1);
     window_delays_[0] = delay;
     window_start_time_ = send_time;

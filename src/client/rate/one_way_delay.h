@@ -16,8 +16,9 @@ class OneWayDelay {
   /// Every delay may include one constant, such as the offset between two clocks.
   OneWayDelay(TimePoint send_time, Duration path_delay);
 
-  /// Returns true if the sample starts a window, and the least delay has risen in each of the previous ones. A queue
-  /// raises it again and again, whereas a longer path or a stall raises it once.
+  /// Returns true if the sample starts a window, and the least delay has risen in each of the previous ones, to over a
+  /// tick. A queue raises it again and again, whereas a longer path or a stall raises it once, and jitter hardly at
+  /// all.
   bool add_sample(TimePoint send_time, Duration delay);
   [[nodiscard]] Duration get_path_delay() const { return path_delay_; }
 

@@ -5,9 +5,6 @@
 namespace twinrender {
 namespace {
 
-constexpr double utilization_max = 0.9;
-/// A queue of this length halves the utilization, so a short one drains in about this time.
-constexpr Duration drain_time = 400ms;
 constexpr double frame_rate_min = 4;
 /// A lossy codec's images and signatures get these shares of the usable bytes. The rest is for envelopes, resends and
 /// frames above the bitrate.
@@ -27,16 +24,16 @@ double to_kbit_per_s(double size_per_tick) {
 /// Returns the bytes per tick that the link carries. An unlimited one counts as 1 byte per nanosecond.
 double get_capacity(const LinkEstimate& link) {
   const double capacity = static_cast<double>(tick_period.count()) / std::max(link.ns_per_byte, 1.0);
-  // A silent link is taken for a slow one that is about to deliver the frames of drain_time.
+  // A silent link is taken for a slow one that is about to deliver the frames of queue_drain_time.
   return link.silence_time > Duration{}
-             ? std::min(capacity, link.frame_size * to_seconds(drain_time) / to_seconds(link.silence_time))
+             ? std::min(capacity, link.frame_size * to_seconds(queue_drain_time) / to_seconds(link.silence_time))
              : capacity;
 }
 
 /// Returns the bytes per tick that all streams may use.
 double get_usable_size(const LinkEstimate& link) {
-  const double drain_factor = 1 + (link.has_overflowed ? 1 : 0) + to_seconds(link.queue_time) / to_seconds(drain_time);
-  return utilization_max * get_capacity(link) / drain_factor;
+  return get_usable_capacity(get_capacity(link),
+                             link.queue_time + (link.has_overflowed ? queue_drain_time : Duration{}));
 }
 
 double get_bitrate_kbit_per_s(const LinkEstimate& link, int stream_count) {
@@ -53,17 +50,17 @@ RateController::RateController(const FrameFormat& format, bool is_lossless) {
 }
 
 bool RateController::can_lower_quality(const LinkEstimate& link, int stream_count) const {
-  // A queue that exceeds drain_time shows that the encoder has not met its bitrate.
+  // A queue that exceeds queue_drain_time shows that the encoder has not met its bitrate.
   return bitrate_min_kbit_per_s_ > 0 && get_bitrate_kbit_per_s(link, stream_count) > bitrate_min_kbit_per_s_ &&
-         link.queue_time < drain_time;
+         link.queue_time < queue_drain_time;
 }
 
 double RateController::get_frame_share(const LinkEstimate& link, int stream_count) const {
   // Behind a queue, the mean lags the frames that caused it.
   const double frame_size = link.frame_size + (link.is_congested() ? link.frame_size_deviation : 0);
   const double share = get_usable_size(link) / std::max(stream_count * frame_size, 1.0);
-  // The full frame rate is worth half of the spare capacity that utilization_max leaves.
-  return share >= (link.is_congested() ? 1 : (1 + utilization_max) / 2) || can_lower_quality(link, stream_count)
+  // The full frame rate is worth half of the spare capacity that link_utilization_max leaves.
+  return share >= (link.is_congested() ? 1 : (1 + link_utilization_max) / 2) || can_lower_quality(link, stream_count)
              ? 1
              : share;
 }
@@ -73,7 +70,7 @@ bool RateController::confirm_overload(TimePoint now, const LinkEstimate& link, i
   if (std::exchange(stream_count_, stream_count) != stream_count || can_lower_quality(link, stream_count)) {
     backlog_time_ = {};
   } else {
-    const double load = stream_count * link.frame_size / (utilization_max * get_capacity(link));
+    const double load = stream_count * link.frame_size / (link_utilization_max * get_capacity(link));
     backlog_time_ = std::max(backlog_time_, (link.is_congested() ? link.excess_delay : Duration{}) + link.silence_time);
     backlog_time_ = std::clamp(backlog_time_ + from_seconds((load - 1) * to_seconds(elapsed)), {}, queue_time_max);
   }
@@ -92,6 +89,8 @@ const ByteBudget& RateController::plan_budget(TimePoint now, const LinkEstimate&
   recent_frame_rate_.add_sample(now, budget_.frame_rate);
   budget_.pacing_gap =
       get_tick_duration(static_cast<std::int64_t>(count_omitted_ticks(recent_frame_rate_.get_value())));
+  // Fewer frames would not drain the queue of other flows, but their parity, resends and second renderings may fill it.
+  budget_.spare_shard_count = link.has_growing_queue ? 0 : shard_count_max;
   const bool has_large_frames = signature_size_ > 0 || link.data_shard_count > 2 * paced_burst_shard_count;
   const bool is_limited = link.ns_per_byte > 0 || link.silence_time > Duration{};
   if (link.frame_size == 0 || !(is_limited || (has_large_frames && link.has_loss_bursts))) {
@@ -102,7 +101,11 @@ const ByteBudget& RateController::plan_budget(TimePoint now, const LinkEstimate&
   const double packet_size = link.frame_size / link.data_shard_count;
   const double typical_size = link.frame_size + link.frame_size_deviation;
   budget_.spare_shard_count = static_cast<int>(std::clamp<double>(
-      std::floor((usable_size - demand.stream_count * typical_size) / packet_size), -1, shard_count_max));
+      std::floor((usable_size - demand.stream_count * typical_size) / packet_size), -1, budget_.spare_shard_count));
+  if (link.is_probing && link.loss_share >= lossy_loss_share) {
+    // Only frames of several datagrams show whether the probe has caused this loss.
+    budget_.spare_shard_count = std::max(budget_.spare_shard_count, demand.stream_count);
+  }
   budget_.can_carry_twin = can_lower_quality(link, 2) || usable_size >= 2 * (typical_size + 2 * packet_overhead_size);
   if (signature_size_ > 0) {
     // The bitrate falls before the twin starts.
@@ -113,7 +116,7 @@ const ByteBudget& RateController::plan_budget(TimePoint now, const LinkEstimate&
         static_cast<std::uint8_t>(100 * std::clamp(signature_share * usable_size / (2 * signature_size_), 0.1, 1.0));
   }
 
-  double send_size = (has_large_frames ? utilization_max : 1) * get_capacity(link);
+  double send_size = (has_large_frames ? link_utilization_max : 1) * get_capacity(link);
   if (has_large_frames) {
     // A loss burst without a queue may be the overflow of a short one, which the pairs' spacing does not show.
     if (link.has_loss_bursts) {

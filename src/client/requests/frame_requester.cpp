@@ -42,7 +42,7 @@ TimePoint FrameRequester::send_requests(TimePoint now) {
   requested_tick = std::max(requested_tick, std::min(expired_tick, subtract_saturated(due_tick, 1)));
   for (Stream* stream : attempts_.get_streams()) {
     if (stream != nullptr && requested_tick < due_tick) {
-      context_.link.record_losses(now, stream->take_loss_count(), protection_.parity_count,
+      context_.link.record_losses(now, stream->take_losses(), protection_.parity_count,
                                   stream->has_consecutive_losses());
     }
   }
@@ -182,6 +182,8 @@ void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
     update.signature_percent = budget.signature_percent;
     update.has_surfaces = context_.decoders.get_properties().has_surfaces;
   }
+  std::size_t sent_size = 0;
+  std::size_t input_size = 0;
   for (Stream* stream : attempts_.get_streams()) {
     if (stream == nullptr || (stream == attempts_.get_source() && is_source_unreachable(now) &&
                               now - source_update_time_ < unreachable_source_update_interval)) {
@@ -193,53 +195,66 @@ void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
     update.render_budget =
         context_.timeline.get_arrival_deadline(tick) - now - stream->get_response_time() - timing.downlink_margin;
     update.site_update_checksum = stream->get_site_update_checksum();
-    update.loss_percent = static_cast<std::uint8_t>(100 * std::min(stream->get_loss_share(), 1.0F));
+    stream->report_losses(update, context_.link.get_estimate().has_recent_queue);
     update.feedback = {stream->get_feedback()};
     update.unacknowledged_tick_count_max = protection_.unacknowledged_tick_count_max;
     update.stall_report = stream == attempts_.get_source() ? context_.stalls.take_report(now) : std::nullopt;
     send_pose_history(now, *stream);
-    send_update_with_inputs(now, *stream, message);
+    input_size += send_update_with_inputs(*stream, message);
     if (protection_.should_repeat_requests) {
       ResendRequest repetition = stream->create_resend_request(now);
       repetition.requests.push_back({update.request});
       stream->send_message(repetition);
     }
+    sent_size += stream->take_sent_size();
   }
+  context_.uplink.plan_updates(now, sent_size - input_size, context_.inputs.get_pending_size());
 }
 
-void FrameRequester::send_update_with_inputs(TimePoint now, Stream& stream, UplinkMessage& message) {
+std::size_t FrameRequester::send_update_with_inputs(Stream& stream, UplinkMessage& message) {
   // A client that has not heard of its session may still resume it, which restarts the input sequence. An input that
   // it had sent before could then be applied twice.
   if (!context_.is_session_open) {
     stream.send_message(message);
-    return;
+    return 0;
   }
+  InputQueue& inputs = context_.inputs;
   const bool is_source = &stream == attempts_.get_source();
-  // Without acknowledgements the pending inputs accumulate, and their repeats would leave a recovery no bandwidth.
-  const bool should_limit_repeats = is_source_silent(now) && (is_source || !stream.get_first_frame());
-  const std::size_t size_max = should_limit_repeats ? InputQueue::encoded_input_size_max : stream_plaintext_size_max;
+  const std::size_t size_max = context_.uplink.get_input_size_max() + InputQueue::encoded_input_size_max;
   auto& update = std::get<StreamUpdate>(message);
-  context_.inputs.fill_update(update, size_max);
+  // A backlog advances only through the ranges, so they get most of the budget.
+  inputs.fill_update(update, is_source && inputs.get_pending_size() > size_max ? size_max / 3 : size_max);
   stream.send_message(message);
+  std::size_t sent_size = InputQueue::get_encoded_size(update.inputs);
   if (!is_source) {
-    return;
+    return sent_size;
   }
-  sent_sequence_ = std::max(sent_sequence_, update.inputs.confirmed_sequence + update.inputs.payloads.size());
+  if (std::exchange(input_epoch_, stream.get_stream_epoch()) != stream.get_stream_epoch()) {
+    inputs.restart_ranges();
+  }
+  InputSequence& sent_sequence = sent_sequences_.back();
+  sent_sequence = std::max(sent_sequence, update.inputs.confirmed_sequence + update.inputs.payloads.size());
+  InputSequence covered_sequence = update.inputs.confirmed_sequence + update.inputs.payloads.size();
   const auto send_range = [&](const std::optional<InputRange>& range) {
     if (!range) {
       return;
     }
     stream.send_message(*range);
-    if (const InputSequence previous_sequence = range->batch.confirmed_sequence + range->skipped_count;
-        previous_sequence <= sent_sequence_) {
-      sent_sequence_ = std::max(sent_sequence_, previous_sequence + range->batch.payloads.size());
+    sent_size += InputQueue::get_encoded_size(range->batch);
+    const InputSequence previous_sequence = range->batch.confirmed_sequence + range->skipped_count;
+    for (InputSequence* sequence : {&sent_sequence, &covered_sequence}) {
+      if (previous_sequence <= *sequence) {
+        *sequence = std::max(*sequence, previous_sequence + range->batch.payloads.size());
+      }
     }
   };
-  send_range(context_.inputs.create_next_range(update.inputs, size_max));
-  // Only the downlink may be out, so no input's first transmission waits for the cycle of the repeats.
-  if (should_limit_repeats) {
-    send_range(context_.inputs.create_range_after(sent_sequence_));
-  }
+  send_range(
+      inputs.create_next_range(update.inputs, std::max(size_max - sent_size, InputQueue::encoded_input_size_max)));
+  // The edge drops everything after a lost input, so the first transmissions do not wait for the cycle of the repeats.
+  send_range(inputs.create_range_after(std::max(covered_sequence, sent_sequences_.front())));
+  send_range(inputs.create_range_after(sent_sequence));
+  std::shift_left(sent_sequences_.begin(), sent_sequences_.end(), 1);
+  return sent_size;
 }
 
 void FrameRequester::send_pose_history(TimePoint now, Stream& stream) {

@@ -31,8 +31,8 @@ class FrameRequester {
   [[nodiscard]] FrameRequest create_request(TimePoint now, const RequestTiming& timing);
   void send_updates(TimePoint now, const RequestTiming& timing);
   /// Sends message, which is a StreamUpdate, with pending inputs. Those that it has no room for follow it to the
-  /// source.
-  void send_update_with_inputs(TimePoint now, Stream& stream, UplinkMessage& message);
+  /// source. Returns the encoded size of the inputs.
+  std::size_t send_update_with_inputs(Stream& stream, UplinkMessage& message);
   /// It has no effect unless stream needs the history now.
   void send_pose_history(TimePoint now, Stream& stream);
   [[nodiscard]] StreamRole get_role(const Stream& stream) const;
@@ -52,7 +52,10 @@ class FrameRequester {
   LossProtection protection_;
   Tick requested_state_tick_ = 0;
   Tick input_tick_ = 0;
-  InputSequence sent_sequence_ = 0;  ///< Updates and ranges have carried every input up to it to a source, in order.
+  /// The inputs that updates and ranges had carried to a source, in order, after each of the last three updates and
+  /// now. An input is thus sent three times before it depends on the uplink's budget.
+  std::array<InputSequence, 4> sent_sequences_{};
+  StreamEpoch input_epoch_ = 0;  ///< Of the source that was last sent inputs.
   GapMeter gap_meter_;
   PoseTracker poses_;
   RequestLog requests_;

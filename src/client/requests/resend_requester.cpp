@@ -42,12 +42,15 @@ TimePoint ResendRequester::request_resends(TimePoint now, std::span<Stream* cons
     // A path that delays by more than the slack would deliver every request, and every resend too late.
     const Duration delay =
         std::max(context_.link.get_estimate().excess_delay, now - stream->get_receive_time() - tick_period);
-    if (delay > pose_lead - stream->get_round_trip()) {
+    if (delay > pose_lead - stream->get_round_trip() || context_.uplink.has_queue()) {
       continue;
     }
     ResendRequest resend = stream->create_resend_request(now);
-    resend.extra_shard_count_max =
-        static_cast<std::uint8_t>(std::clamp<int>(budget.spare_shard_count, 0, 2 * resend_extra_shard_count));
+    // Extra shards bridge a loss burst, but only lengthen the queue of a bottleneck.
+    const LinkEstimate& link = context_.link.get_estimate();
+    const bool is_delayed = link.ns_per_byte > 0 && link.excess_delay >= queue_time_min && !link.has_loss_bursts;
+    resend.extra_shard_count_max = static_cast<std::uint8_t>(
+        std::clamp<int>(is_delayed ? 0 : budget.spare_shard_count, 0, 2 * resend_extra_shard_count));
     const Tick settled_tick = std::max<Tick>({stream->get_feedback().decoded_tick, first_frame->tick,
                                               subtract_saturated(context_.requested_tick, requests_per_resend_max)});
     for (Tick tick = settled_tick + 1; tick <= context_.requested_tick; ++tick) {

@@ -61,6 +61,9 @@ void ClientContext::handle_status(TimePoint now, Stream& stream, StreamObservati
     session.record_live_tick(status.state_tick);
     input_deadlines.record_status(status, timeline);
   }
+  if (status.is_egress_limited && stream.is_granted()) {
+    link.discard_losses();
+  }
   inputs.handle_acknowledgements(now, status, events);
   if (observations.round_trip) {
     timeline.follow_clock_step(observations.round_trip->time, status.clock, observations.round_trip->round_trip,
@@ -71,7 +74,8 @@ void ClientContext::handle_status(TimePoint now, Stream& stream, StreamObservati
 
 void ClientContext::handle_round_trip(const RoundTripSample& sample, const TickClockReading& clock) {
   if (is_valid_reading(clock)) {
-    uplink.record_delay(sample.time, clock.tick_time - (sample.time.time_since_epoch() - sample.round_trip));
+    uplink.record_feedback(sample.time, clock.tick_time - (sample.time.time_since_epoch() - sample.round_trip),
+                           sample.delivered_size);
   }
   if (sample.jitter) {
     link.record_round_trip(*sample.jitter);

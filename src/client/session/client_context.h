@@ -8,7 +8,7 @@
 #include "client/playout/stall_prior.h"
 #include "client/rate/clock_filter.h"
 #include "client/rate/rate_controller.h"
-#include "client/rate/uplink_controller.h"
+#include "client/rate/uplink_budget.h"
 #include "client/reports/report_queue.h"
 #include "client/sites/address_selector.h"
 #include "client/transport/input_queue.h"
@@ -52,7 +52,7 @@ struct ClientContext {
   ClockFilter clock_filter;
   LinkEstimator link;
   RateController rate;
-  UplinkController uplink;
+  UplinkBudget uplink;
   PlayoutController playout;
   InputQueue inputs;
   InputDeadlines input_deadlines;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <numeric>
 
 #include "client/api/client_events.h"
 #include "protocol/stream_messages.h"
@@ -18,11 +19,13 @@ class InputQueue {
   /// Sets the confirmed sequence of batch and as many pending inputs as fit. They point into the queue.
   void fill_batch(InputBatch& batch) const;
   /// The same for the inputs of update, whose other fields must have their final values. They take at most
-  /// inputs_size_max bytes, which must be at least encoded_input_size_max.
+  /// inputs_size_max bytes.
   void fill_update(StreamUpdate& update, std::size_t inputs_size_max = stream_plaintext_size_max) const;
   /// Returns some of the inputs that first_batch has no room for, if any. Successive calls cycle through them.
   [[nodiscard]] std::optional<InputRange> create_next_range(const InputBatch& first_batch,
                                                             std::size_t inputs_size_max = stream_plaintext_size_max);
+  /// Makes the next range start with the oldest inputs.
+  void restart_ranges() { range_end_sequence_ = 0; }
   /// Returns as many of the pending inputs after sequence as fit, if there is one.
   [[nodiscard]] std::optional<InputRange> create_range_after(InputSequence sequence) const;
   /// Returns all pending inputs, in order.
@@ -36,6 +39,11 @@ class InputQueue {
   void record_frame(const FrameHeader& header);
 
   [[nodiscard]] std::size_t get_pending_count() const { return pending_.size(); }
+  /// These two count the payloads and their length prefixes.
+  [[nodiscard]] std::size_t get_pending_size() const { return sum_encoded_sizes(pending_); }
+  [[nodiscard]] static std::size_t get_encoded_size(const InputBatch& batch) {
+    return sum_encoded_sizes(batch.payloads);
+  }
 
  private:
   /// The session's inputs at one state tick.
@@ -44,6 +52,11 @@ class InputQueue {
     InputSequence sequence = 0;
     std::uint32_t digest = 0;
   };
+
+  static std::size_t sum_encoded_sizes(const auto& payloads) {
+    return std::transform_reduce(payloads.begin(), payloads.end(), std::size_t{0}, std::plus{},
+                                 [](ByteView payload) { return payload.size() + length_prefix_size_max; });
+  }
 
   /// message_size is the encoded size of the message that contains batch, without payloads.
   void add_payloads(InputBatch& batch, std::size_t message_size,

@@ -76,11 +76,36 @@ std::optional<StreamObservations> Stream::handle_datagram(TimePoint now, Mutable
   }
   // An overtaken datagram does not show that the instance still runs.
   receive_time_ = opened->is_newest ? now : receive_time_;
-  losses_.record_packet(opened->packet_number);
+  unreported_size_ += static_cast<std::uint32_t>(datagram.size());
+  // A resend has indexes from shard_count on.
+  const FrameShard* shard = std::get_if<FrameShard>(&*message);
+  const bool is_first_transmission = shard != nullptr && shard->index < shard->shard_count;
+  losses_.record_packet(opened->packet_number, is_first_transmission && shard->index > 0,
+                        is_first_transmission && shard->index + 1 < shard->shard_count);
   if (observations.status) {
     observations.round_trip = record_status(status_time, *observations.status, link.is_congested());
   }
   return result;
+}
+
+LossCounts Stream::take_losses() {
+  const LossCounts losses = losses_.take_losses();
+  unreported_losses_ += losses;
+  return losses;
+}
+
+void Stream::report_losses(StreamUpdate& update, bool has_own_queue) {
+  const auto saturate = [](int count) {
+    return static_cast<std::uint8_t>(std::min<int>(count, std::numeric_limits<std::uint8_t>::max()));
+  };
+  update.loss_percent = has_own_queue ? 0 : static_cast<std::uint8_t>(100 * std::min(losses_.get_loss_share(), 1.0F));
+  const bool is_lossy = update.loss_percent > 0;
+  // A size of 0 stands for no report.
+  update.received_size = is_lossy ? std::max(unreported_size_, 1U) : 0;
+  update.tail_loss_count = is_lossy ? saturate(unreported_losses_.tail_loss_count) : 0;
+  update.head_loss_count = is_lossy ? saturate(unreported_losses_.head_loss_count) : 0;
+  unreported_size_ = 0;
+  unreported_losses_ = {};
 }
 
 void Stream::accept_frame(ReceivedFrame frame) {
@@ -130,6 +155,13 @@ std::optional<RoundTripSample> Stream::record_status(TimePoint arrival_time, con
     return std::nullopt;
   }
   RoundTripSample sample{arrival_time, client_time - status.echoed_time};
+  // A status that has been overtaken has a lower count.
+  if (const auto size = static_cast<std::int16_t>(status.received_size - delivered_size_);
+      size > 0 || status.echoed_time > echoed_time_) {
+    sample.delivered_size = static_cast<std::size_t>(std::max<int>(size, 0));
+    delivered_size_ = status.received_size;
+  }
+  echoed_time_ = std::max(echoed_time_, status.echoed_time);
   const bool is_queued = is_link_congested || status.has_send_backlog;
   round_trip_.add_sample(arrival_time, sample.round_trip, is_queued);
   if (!is_queued && !status.is_edge_late) {
@@ -143,6 +175,7 @@ void Stream::send_message(const UplinkMessage& message) {
   WireWriter{plaintext_buffer_}(message);
   datagram_buffer_.clear();
   cipher_.seal(plaintext_buffer_, datagram_buffer_);
+  sent_size_ += datagram_buffer_.size() + ip_udp_header_size;
   sender_.send_datagram(site_.address, datagram_buffer_);
 }
 

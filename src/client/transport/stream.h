@@ -27,6 +27,7 @@ struct RoundTripSample {
   Duration round_trip{};
   /// How much it exceeds the path's least. Absent if a standing queue or a late edge explains that.
   std::optional<Duration> jitter;
+  std::size_t delivered_size = 0;  ///< What the instance has received since the previous sample.
 };
 
 /// What one datagram has delivered and shown.
@@ -80,7 +81,12 @@ class Stream {
     prefetch_object(*decode_queue_);
   }
   /// See LossCounter. Call it once per tick.
-  [[nodiscard]] std::uint64_t take_loss_count() { return losses_.take_loss_count(); }
+  [[nodiscard]] LossCounts take_losses();
+  /// Sets the loss fields of update, from the losses that have been taken since the previous call. Those of the
+  /// session's own queue say nothing about the edge's link.
+  void report_losses(StreamUpdate& update, bool has_own_queue);
+  /// Returns the size of the datagrams that were sent since the previous call, with their IP and UDP headers.
+  [[nodiscard]] std::size_t take_sent_size() { return std::exchange(sent_size_, 0); }
   [[nodiscard]] bool has_consecutive_losses() const { return losses_.has_consecutive_losses(); }
   [[nodiscard]] float get_loss_share() const { return losses_.get_loss_share(); }
 
@@ -144,6 +150,12 @@ class Stream {
   /// The newest frame that the instance has been told was not decoded.
   Tick reported_failure_tick_ = 0;
   LossCounter losses_;
+  /// Since the last update.
+  LossCounts unreported_losses_;
+  std::uint32_t unreported_size_ = 0;
+  std::size_t sent_size_ = 0;
+  std::uint16_t delivered_size_ = 0;        ///< The highest StreamStatus::received_size.
+  Duration echoed_time_ = Duration::min();  ///< The highest StreamStatus::echoed_time.
   StreamStatus status_;
   TimePoint receive_time_;
   TimePoint ahead_time_ = distant_past;

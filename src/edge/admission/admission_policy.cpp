@@ -74,9 +74,7 @@ std::uint32_t AdmissionPolicy::get_spare_count(TimePoint now, AttemptKind kind, 
     return 0;
   }
   const AdmissionPriority priority = get_priority(now, kind, source_pressure, is_overflow_join);
-  std::size_t limit =
-      std::min(get_limit(priority), kind == AttemptKind::recovery ? capacity_.recovery_ramp_instance_count_max
-                                                                  : capacity_.ramp_instance_count_max);
+  std::size_t limit = get_limit(priority);
   if (kind == AttemptKind::join) {
     limit = static_cast<std::size_t>(std::min(static_cast<double>(limit), capacity_.join_instance_count_max));
   }

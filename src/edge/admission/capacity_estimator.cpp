@@ -53,17 +53,7 @@ void CapacityEstimator::record_sample(const LoadSample& sample, double allowed_c
       exclude_handshakes(host.cpu_time - renderers.background_cpu_time) + to_seconds(renderers.external_cpu_time),
       std::min(host.core_count, allowed_core_count));
   device_time_.record_usage(sample, to_seconds(renderers.device_time), 1);
-  link_speed_.record_sample(sample);
-  egress_.record_usage(sample, static_cast<double>(work.sent_byte_count),
-                       std::min(host.link_bytes_per_s, link_speed_.get_bytes_per_s()));
-}
-
-bool CapacityEstimator::try_discard_link_speed() {
-  return link_speed_.try_discard_measurement() && get_estimate().limit_name == "egress";
-}
-
-double CapacityEstimator::count_link_instances(double bytes_per_s) const {
-  return bytes_per_s / (egress_.get_mean_frame_cost() * ticks_per_second);
+  egress_.record_usage(sample, static_cast<double>(work.sent_byte_count), host.link_bytes_per_s);
 }
 
 double CapacityEstimator::get_handshake_load() const {

@@ -2,7 +2,6 @@
 
 #include <cmath>
 
-#include "edge/admission/link_speed_meter.h"
 #include "edge/admission/resource_estimator.h"
 #include "edge/edge_settings.h"
 
@@ -24,10 +23,6 @@ struct CapacityEstimate {
   std::string_view limit_name;
   /// No request is admitted from this count on, because no single worker has room. It sheds nobody.
   std::uint32_t placeable_instance_count_max = std::numeric_limits<std::uint32_t>::max();
-  /// The same for the growth that a suspected limit of the link allows until the next estimate.
-  std::uint32_t ramp_instance_count_max = std::numeric_limits<std::uint32_t>::max();
-  /// Replaces ramp_instance_count_max for recoveries.
-  std::uint32_t recovery_ramp_instance_count_max = std::numeric_limits<std::uint32_t>::max();
   /// The same for handovers from a site without pressure, whose players can wait.
   double optional_instance_count_max = std::numeric_limits<double>::infinity();
   /// The same for joins, whose cost is not yet known.
@@ -51,16 +46,11 @@ class CapacityEstimator {
   void set_cores_saturated(bool are_saturated) { are_cores_saturated_ = are_saturated; }
   /// See RendererPool::get_renderer_count_max().
   void set_renderer_count_max(double count) { renderer_count_max_ = count; }
-  /// Returns true if the link's measured speed limited the capacity and was discarded.
-  bool try_discard_link_speed();
   [[nodiscard]] CapacityEstimate get_estimate() const;
   /// Returns the instances that one worker carries at the mean cost of all.
   [[nodiscard]] double get_instances_per_worker() const {
     return worker_time_.get_instance_count_max() / worker_count_;
   }
-  /// Returns the instances that fill bytes_per_s at the mean frame size.
-  [[nodiscard]] double count_link_instances(double bytes_per_s) const;
-  [[nodiscard]] const LinkSpeedMeter& get_link_speed() const { return link_speed_; }
   /// Returns the instances that the link carries at the mean frame size.
   [[nodiscard]] double get_link_instance_count_max() const { return egress_.get_mean_cost_instance_count_max(); }
   [[nodiscard]] const ResourceEstimator& get_cpu_time() const { return cpu_time_; }
@@ -88,7 +78,6 @@ class CapacityEstimator {
   double renderer_count_max_ = std::numeric_limits<double>::infinity();
   double stated_core_count_ = HostSample{}.core_count;
   ResourceEstimator egress_;
-  LinkSpeedMeter link_speed_;
 };
 
 }  // namespace twinrender

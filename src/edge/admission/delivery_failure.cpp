@@ -3,9 +3,6 @@
 namespace twinrender {
 namespace {
 
-/// A smaller ratio of failed frames or bytes is the matter of single sessions.
-constexpr double failed_ratio_min = 0.02;
-
 bool is_significant(std::uint64_t failed_count, std::uint64_t total_count) {
   return static_cast<double>(failed_count) > failed_ratio_min * static_cast<double>(total_count);
 }

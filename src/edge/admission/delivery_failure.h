@@ -8,6 +8,9 @@
 
 namespace twinrender {
 
+/// A smaller ratio of failed frames or bytes is the matter of single sessions.
+inline constexpr double failed_ratio_min = 0.02;
+
 /// How a server fails to deliver in time.
 enum class SlowCause : std::uint8_t {
   egress,         ///< Frames wait for the kernel's send queue, or it overflows.

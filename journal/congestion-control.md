@@ -1,0 +1,71 @@
+# One congestion controller
+
+## Problem
+
+Four mechanisms estimated a link's capacity, each with its own timers: `RateController` for a downlink, `UplinkController`, and `LinkSpeedMeter` and
+`CongestionDetector` for an edge's link. The last needed trials without repairs to tell a policer from lossy radios, 15 constants, and at least
+8 affected sessions. Behind any other policer, repairs multiplied the load by 4.5. Repeated inputs had no budget at all.
+
+The edge also relied on the kernel's count of dropped bytes. Behind `tbf rate 100mbit burst 1600 limit 30000`, 300 messages of 40 segments
+lost 4,810 of 12,000 datagrams, and `IP_RECVERR` reported none: `tbf` segments a message above its burst, and reports success if any segment fits.
+
+## Policers and radio loss
+
+| Option | Verdict |
+| --- | --- |
+| Loss above a threshold, as in GCC (10%) and BBR's policer model (20% at a steady rate) | Not built. Radios must keep their parity at up to 45%, and a constant load on a lossy radio has a steady rate too. |
+| Trials without repairs, as before | They take 2 s and a majority, and [fades misled them](bugs/client/radio-fade-taken-for-congestion.md). |
+| Correlation of delays between sessions (RFC 8382) | Not built. A policer has no delay. |
+| **The position of losses within a frame** | Chosen |
+
+Any stationary loss that does not depend on the load, bursts included, takes a frame's first datagram as often as its last. A full queue or an empty
+token bucket takes only tails. A CUSUM adds 1 for a lost datagram after a delivered one of its frame, subtracts 3 for one before a delivered one, and
+fires at 20. In `CongestionControllerTest`, it finds each of 9 policers within 2 s and 10% of its rate, and fires in none of 24 hours of radio loss: 2 to 80%,
+independent or in bursts, with 2 to 20 datagrams per frame. No recorded radio was tried, and one that loses the end of its transmissions over three times as
+often as the start would be taken for a policer.
+
+The test covers the silent drops of `tbf` too, since those are exactly the partly dropped messages. The kernel's count remains as a lower bound.
+
+## Design
+
+`CongestionController` takes the delivered bytes and the losses of an interval, and has one law. The estimate is the delivery rate at saturation. It holds for as long
+as the limit has lasted, T, and is then divided by 1 - t / T. The caller bounds T by its urgency. Three adapters feed it: `LinkEstimator`, `UplinkBudget` and `EgressBudget`.
+
+The client sees every arrival, and its two streams come from different edges, so the downlink's instance runs there. Per-packet reports to the edge, as in RFC 8888, would
+have cost the frame path a list per update, and no edge sees the whole radio. Updates therefore carry only totals, and only while the client sees a loss. A status
+carries the uplink's received bytes, in up to 5 bytes.
+
+Four classes stay, since they estimate no limit by probing. `DownlinkMonitor` and `LinkEstimator` measure delays and the spacing of pairs, which gives a radio's rate
+without saturating it. `RateController` divides the budget, and `ShardPacer` applies it. `SendQueueLimit` is the socket's backpressure, which acts within a poll where
+feedback takes 100 ms. `WitnessQueueMonitor` belongs to failure detection. The queue of a session's own downlink still sets the pairs' estimate directly, as
+[before](rate-control.md#narrow-links-traced), so the controller decides there only for policers and shared queues.
+
+## Results
+
+Simulated, each with the seed of its test. Loads are relative to the traffic on a clean link.
+
+| Case | Before | After |
+| --- | --- | --- |
+| A policer for 6 sessions: load | 4.5 | 1.01 |
+| A policer for 16 of 40 sessions | 4.5 | 1.09 |
+| A policer at 30% for 12 sessions | Over 1.5 | 0.58 |
+| A policer at 90% for 40 sessions: load, and missed refreshes | 0.92 to 1.17, 15 to 28% | 0.69, **29%** |
+| A waiting recovery at a lasting limit: floods of the link in 27 s | One per 2 s | 0 |
+| A join after a recurring limit on an idle edge | Up to 13 s | Under 3 s |
+| A lasting limit of 60% beside a free neighbor: missed, handovers | 0.016 to 0.051%, 27 to 60 | 0.010%, 68 |
+| A shared queue of 200 ms for 200 sessions: load meanwhile | 3.5, without the worker's allowance | 1.4 |
+| 8 kB of inputs after a recovery at 128 kbit/s | Over 10 s | 1.5 s |
+| Inputs in a downlink outage with 5% uplink loss | Up to 8 s | 0.25 s |
+
+## Failures and wrong guesses
+
+- **The end of a fade fired the test.** Each of 30 sessions reported its last run of losses at once, with a tail and no head. The score now rises by at most 20 in 200 ms.
+- **Counts of lost datagrams gave rates of 0**, since a client reports a long run only at its end. Updates now carry received bytes.
+- **Late reports halved the estimate.** They belong to the load before the cut, so the controller measures once per 200 ms. They also raised it after a
+  shaper had gone, so they do not count for 0.5 s after a backlog in the socket.
+- **Parity and second renderings returned at each probe**, and the keyframes of the latter were 13 times the load. Clients now discard their loss statistics
+  while the edge states a saturation, and second renderings stay off for 90 s.
+- **A probe ran ahead of the frame rates** and reached infinity untested, 7 times in 27 s. It now slows while the load is under half of it.
+- **The cycle of repeated inputs continued in the middle** after a recovery, and the edge dropped them for 0.7 s. Restarting it gained 2.3 to 1.5 s.
+- **Charging resends by their bytes** saved two constants, but a burst then got one large resend instead of two, and tests of 2% and 10% loss froze handovers. Reverted.
+- **Pacing small frames on a shallow queue** did not remove its gaps of 250 ms: they came with the third seed instead of the sixth.
