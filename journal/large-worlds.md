@@ -75,6 +75,9 @@ One run of 895e4b9 on a quiet machine of 32 cores had 40,000 players, four learn
 The voters meet the limit of 16 ms, and the learners miss it. Each fed about 175 edges, so [the feed](crowd-feed.md#costs-that-follow-the-changes) is the likely cause. The phase that awaits a
 periodic snapshot on every node was not run.
 
+The feed has since [changed](crowd-feed.md#following-the-changes-only-on-several-threads), and the verdict now includes the joins, with one apply thread per node. No quiet run shows whether learners meet the limit. One run with
+all seven nodes and the drivers on eight cores, at 17 to 36% stolen time, failed every phase, with 10 elections and events of up to 2 s on learners that applied a backlog. A tick's joins still load their cells at once.
+
 The restore of 20 million averaged about 6 MB/s, because late commits kept halving its parts. They now shrink by a quarter, which was not measured at that size.
 
 ## What remains in proportion to the world

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "support/known_issue.h"
 #include "support/logic_script.h"
 
 namespace twinrender {
@@ -64,6 +65,29 @@ TEST(FeedServer, spreads_the_subscriptions_of_a_large_world_over_ticks) {
   EXPECT_EQ(server.get_statistics().subscribed_edge_count, 1U);
   server.send_tick(TimePoint(2 * tick_period), state.apply_entry({.tick = 2}));
   EXPECT_EQ(server.get_statistics().subscribed_edge_count, 2U);
+}
+
+/// 330 players join in one tick, each in another cell of a world with 0.125 entities per square meter.
+TEST(InterestMap, known_issue_the_joins_of_a_tick_load_no_more_entities_than_its_subscriptions) {
+  constexpr std::int32_t spacing_cm = 100'000;
+  constexpr std::int32_t join_count = 330;
+  constexpr std::uint64_t cell_entity_count = 700;
+  EntityStore store(15'000);
+  InterestMap interest(store, 128);
+  CellViewer viewer{.visible_entity_count_max = 64};
+  interest.add_viewer(viewer);
+  interest.add_changes();
+  for (std::int32_t number = 1; number <= join_count; ++number) {
+    const Entity avatar{.id = static_cast<EntityId>(number), .position = {number * spacing_cm, 0}};
+    store.store_entity(avatar);
+    for (std::uint64_t index = 0; index < cell_entity_count; ++index) {
+      store.put_entity({.id = game_entity_bit | avatar.id << 32U | index, .position = avatar.position});
+    }
+    interest.move_avatar(viewer, avatar.id, store.get_cell_key(avatar.id));
+  }
+  interest.write_whole_cells();
+  interest.write_crowded_cells();
+  EXPECT_KNOWN_FAILURE(EXPECT_LE(interest.get_loaded_entity_count(), std::size_t{subscribed_entities_per_tick_max}));
 }
 
 TEST_F(FeedServerTest, answers_nothing_until_enabled) {
