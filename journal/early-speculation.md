@@ -40,3 +40,12 @@ It fails if the timers' writes or the payloads are not compared. It and the earl
 ## Result
 
 [The runs](logic-tier-on-machines.md) miss their targets. The update p99 of 40,000 players at 10 µs fell from 26.6 to about 25.3 ms, together with the feed's changes.
+
+The looser limit has a cost under overload: more inputs apply, and updates arrive later. `logic_scale.sh overload` with one voter and 20 edges on four cores, one run each, passed both times:
+
+| | Stolen time | Inputs per second | Ticks per second | Update p50 / p99 |
+| --- | --- | --- | --- | --- |
+| Before | 9% | 6,000 | 57.2 | 15 / 95 ms |
+| After | 16% | 11,000 | 57.7 | 42 / 231 ms |
+
+With three voters beside compilers, where the driver did not keep up, it failed with 51.9 ticks per second and no election. It has not been repeated on a quiet machine.
