@@ -109,6 +109,17 @@ TEST_F(SilenceDetectorTest, a_source_that_has_returned_from_a_hedge_gets_450_ms_
   EXPECT_EQ(answer_probe(missing_frame_timeout), SourceHealth::silent);
 }
 
+TEST_F(SilenceDetectorTest, three_returns_within_2_s_restore_the_hedge) {
+  source.is_stall_expected = true;
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_EQ(answer_probe(missing_frame_timeout), SourceHealth::suspect);
+    now = start_time + 300ms;
+    start_silence();
+  }
+  EXPECT_EQ(answer_probe(missing_frame_timeout), SourceHealth::silent);
+  EXPECT_EQ(get_switch_silence(), 130ms);
+}
+
 TEST_F(SilenceDetectorTest, after_an_outage_the_source_has_one_timeout_and_round_trip_and_its_queue) {
   EXPECT_EQ(answer_probe(1s), SourceHealth::suspect);
   EXPECT_EQ(detector.get_deadline(), now + silence_timeout + round_trip);

@@ -56,6 +56,17 @@ TEST(KnownIssue, handovers_from_a_slow_edge_do_not_freeze) {
   expect_known_handover_freeze(scenario);
 }
 
+TEST(KnownIssue, first_loss_bursts_on_a_long_path_cost_no_refresh) {
+  Scenario scenario = create_street(1, 6);
+  scenario.warmup_s = 1;
+  add_players(scenario, 20, 0, 0);
+  scenario.link.base_delay_ms = 12;
+  scenario.link.loss_percent = 2;
+  scenario.link.loss_burst_ms = 20;
+  const double missed_percent = run_scenario(scenario).get_figure("missed_refreshes_percent").value();
+  EXPECT_KNOWN_FAILURE(EXPECT_LE(missed_percent, 0.05));
+}
+
 TEST(KnownIssue, repairs_do_not_double_the_load_of_a_lossy_link) {
   const auto measure_bytes_per_frame = [](double loss_percent) {
     Scenario scenario = create_street(1, 10);

@@ -1,5 +1,6 @@
 // How soon a silent source is replaced, and what pauses that only look like a failure cost.
 #include "sites_support.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -48,6 +49,19 @@ TEST(HedgedRecovery, a_twin_that_is_still_warming_up_replaces_a_source_within_67
     cluster.advance_time(1500ms);
     EXPECT_LE(cluster.evaluate_run().get_figure("recovery_max_ms").value(), 67) << "overlap_ms=" << overlap_time / 1ms;
   }
+}
+
+TEST(HedgedRecovery, known_issue_a_source_that_fails_at_the_request_is_replaced_within_67_ms) {
+  double recovery_max_ms = 0;
+  for (Scenario scenario = create_handover_scenario(); scenario.seed <= 40 && recovery_max_ms <= 67; ++scenario.seed) {
+    SimulatedCluster cluster = start_cluster(scenario);
+    ASSERT_TRUE(cluster.run_until_phase("p1", HandoverPhase::requested));
+    cluster.get_site("s1").crash();
+    cluster.advance_time(1500ms);
+    recovery_max_ms = cluster.evaluate_run().get_figure("recovery_max_ms").value();
+  }
+  EXPECT_LE(recovery_max_ms, 134);
+  EXPECT_KNOWN_FAILURE(EXPECT_LE(recovery_max_ms, 67));
 }
 
 TEST(HedgedRecovery, players_return_to_a_restarted_server_before_they_are_overdue) {

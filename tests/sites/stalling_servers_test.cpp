@@ -61,6 +61,20 @@ TEST(StallingServers, a_sibling_takes_the_arrivals_of_a_server_whose_network_sta
   EXPECT_EQ(record_figure(evaluation, "frozen_handover_count"), 0);
 }
 
+TEST(StallingServers, a_server_whose_network_keeps_stalling_loses_its_players) {
+  Scenario scenario = create_server_street({1, 1}, 200, 12);
+  add_players(scenario, 20, 0, 0);
+  SimulatedCluster cluster = start_cluster(scenario);
+  cluster.advance_time(2s);
+  cluster.set_datagram_filter([&](const RadioDatagram& datagram) {
+    // The first stall moves nobody, but makes the clients expect more.
+    const Duration stall_time = cluster.get_time() < 2500ms ? 90ms : 250ms;
+    return datagram.site_index != 0 || cluster.get_time() % 500ms >= stall_time;
+  });
+  cluster.advance_time(3s);
+  EXPECT_EQ(count_served_players(cluster, "s1-1"), 0);
+}
+
 TEST(StallingServers, stalls_of_all_servers_neither_delay_nor_add_handovers) {
   SimulatedCluster cluster = start_cluster(create_crossing({4, 4}));
   SeededRandom random(1);

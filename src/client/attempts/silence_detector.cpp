@@ -27,7 +27,9 @@ SourceHealth SilenceDetector::assess_health(TimePoint now, const SourceSample& s
                                             BurstAllowance& hedge_allowance) {
   suspicion_time_ = source.activity_time + missing_frame_timeout;
   if (witness_ && witness_->time < suspicion_time_) {
-    return_time_ = witness_->is_radio_clear ? now : return_time_;
+    if (witness_->is_radio_clear) {
+      *std::shift_left(return_times_.begin(), return_times_.end(), 1) = now;
+    }
     witness_.reset();
   }
   if (!witness_) {
@@ -35,10 +37,13 @@ SourceHealth SilenceDetector::assess_health(TimePoint now, const SourceSample& s
     return now < suspicion_time_ ? SourceHealth::healthy : SourceHealth::suspect;
   }
   const TimePoint failure_time = get_failure_time(source, *witness_);
-  // Another stall is far likelier than a crash, and its players leave a stalling server through the gate.
-  const bool is_stall_expected = source.is_stall_expected || now - return_time_ < damping_window;
-  const bool is_crash_likely = witness_->is_radio_clear && !witness_->is_server_alive && !is_stall_expected;
-  switch_time_ = std::max(failure_time, source.activity_time + (is_stall_expected ? attempt_timeout : stall_timeout));
+  // Another stall is far likelier than a crash, but a source that hardly runs between its stalls is not worth the wait.
+  const bool is_stall_expected = source.is_stall_expected || now - return_times_.back() < damping_window;
+  const bool should_outwait = is_stall_expected && !source.is_asked_to_leave && !is_source_stalling(now);
+  // A handover waits for the gate through the expected stalls.
+  const bool is_crash_likely = witness_->is_radio_clear && !witness_->is_server_alive &&
+                               !(source.has_overlap ? is_stall_expected : should_outwait);
+  switch_time_ = std::max(failure_time, source.activity_time + (should_outwait ? attempt_timeout : stall_timeout));
   const TimePoint hedge_time = is_crash_likely ? witness_->time : std::max(failure_time, switch_time_ - reply_timeout);
   // A hedge costs an admission and two commands in the log, so it has the rate limit of handovers.
   const Duration token = damping_window / AttemptLimiter::attempt_count_max;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "client/attempts/source_health.h"
@@ -26,6 +27,12 @@ class SilenceDetector {
   [[nodiscard]] TimePoint get_deadline() const { return deadline_; }
   /// Returns the time until which a silent source may still return.
   [[nodiscard]] TimePoint get_switch_time() const { return switch_time_; }
+  /// True while the source keeps returning from silences in which other servers answer. Its edge cannot see those of
+  /// its network.
+  [[nodiscard]] bool is_source_stalling(TimePoint now) const {
+    return return_times_.back() - return_times_.front() < recovery_deadline &&
+           now - return_times_.back() < recovery_deadline;
+  }
   [[nodiscard]] bool has_witness() const { return witness_.has_value(); }
 
  private:
@@ -45,7 +52,8 @@ class SilenceDetector {
 
   TimePoint suspicion_time_ = never;
   std::optional<Witness> witness_;
-  TimePoint return_time_ = distant_past;  ///< When the source last ended a silence that had looked like a crash.
+  /// When the source ended its last silences that had looked like a crash, oldest first.
+  std::array<TimePoint, 3> return_times_{distant_past, distant_past, distant_past};
   TimePoint deadline_ = never;
   TimePoint switch_time_ = distant_past;
 };

@@ -46,7 +46,8 @@ SourceHealth assess_source_health(TimePoint now, FailureDetector& detector, cons
                             feedback.failed_tick <= feedback.decoded_tick,
        .has_overlap = has_overlap,
        // A single stall adds at most a third of the tolerance.
-       .is_stall_expected = status.should_evacuate || status.lateness_ms > site_lateness_tolerance_ms / 3},
+       .is_stall_expected = status.should_evacuate || status.lateness_ms > site_lateness_tolerance_ms / 3,
+       .is_asked_to_leave = status.should_evacuate},
       get_status_tick(now, context.timeline, status));
 }
 

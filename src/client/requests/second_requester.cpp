@@ -6,9 +6,9 @@ namespace {
 /// A path that delivers under half of so many second renderings in time gets none for a pause.
 constexpr int reviewed_request_count = 30;
 /// Each recurrence multiplies the pause by the factor.
-constexpr TickCount pause_tick_count_min = ticks_per_second / 4;
-constexpr TickCount pause_tick_count_max = 16 * ticks_per_second;
-constexpr TickCount pause_factor = 4;
+constexpr Duration pause_length_min = 250ms;
+constexpr Duration pause_length_max = 16s;
+constexpr int pause_factor = 4;
 
 /// After the lead falls, FrameSchedule keeps its earlier deadlines for up to this long, and so renders older poses.
 constexpr TickCount deadline_memory_tick_count = 24;
@@ -74,11 +74,10 @@ void SecondRequester::review_requests(TimePoint now) {
 
 void SecondRequester::pause_requests(TimePoint now) {
   if (now >= pause_end_time_) {
-    pause_tick_count_ = now - pause_end_time_ < clean_interval
-                            ? std::min(pause_factor * pause_tick_count_, pause_tick_count_max)
-                            : pause_tick_count_min;
+    pause_length_ = now - pause_end_time_ < clean_interval ? std::min(pause_factor * pause_length_, pause_length_max)
+                                                           : pause_length_min;
   }
-  pause_end_time_ = now + get_tick_duration(pause_tick_count_);
+  pause_end_time_ = now + pause_length_;
 }
 
 void SecondRequester::send_request(TimePoint now, Tick tick, std::span<Stream* const> streams,

@@ -35,7 +35,7 @@ class SecondRequester {
   Tick due_tick_ = 0;      ///< Of the previous call.
   Tick early_tick_ = 0;    ///< The last one that was requested early and again.
   int request_count_ = 0;  ///< Since the last review_requests() that had enough.
-  TickCount pause_tick_count_ = 0;
+  Duration pause_length_{};
   TimePoint request_time_ = distant_past;
   TimePoint pause_end_time_ = distant_past;
 };
