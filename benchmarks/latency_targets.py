@@ -130,13 +130,17 @@ def measure_edge_costs(report: dict[str, Any]) -> Figures:
 
 FRESH_POSE_LIMITS: dict[str, float] = {"pose_age_p99_ms": 53, "handover_pose_age_p99_ms": 53}
 COST_FIGURES = ("extra_frames_percent", "edge_us_per_frame", "bytes_per_frame", "tap_latency_p99_ms")
+# The guards of docs/definitions.md apply without faults. A fault condition still has to pass each one that its fault
+# does not contradict. Every recovery is an ungated switch.
 UNGATED_GUARDS = ("ungated_switch_percent",)
+# A dead edge still counts as the closest site, and the handovers to it are cancelled.
+DEAD_EDGE_GUARDS = ("overdue_percent", "handover_completed_percent")
 CONDITIONS = {
     "edge-failures": Condition(
         {"recovery_p99_ms": 117, "overlap_recovery_p99_ms": 67, "freeze_p99_ms": 0},
         prepare_scenario=add_edge_failures, measure_history=lambda run: measure_recoveries(run.result_directory),
-        reported_figures=("recovery_count", "recovery_max_ms", "overlap_recovery_count", "overdue_percent"),
-        replaced_checks=(*UNGATED_GUARDS, "overdue_percent")),
+        reported_figures=("recovery_count", "recovery_max_ms", "overlap_recovery_count", *DEAD_EDGE_GUARDS),
+        replaced_checks=(*UNGATED_GUARDS, *DEAD_EDGE_GUARDS)),
     "short-pauses": Condition(
         {"ungated_switch_outside_overlaps_count": 0},
         prepare_scenario=add_short_pauses, measure_history=lambda run: measure_recoveries(run.result_directory),
@@ -146,6 +150,7 @@ CONDITIONS = {
         prepare_scenario=add_stalling_servers,
         measure_history=lambda run: measure_evacuations(run.result_directory, run.scenario_directory),
         reported_figures=("evacuation_freezes_ms", "evacuation_duration_s", "stalling_arrival_count"),
+        # upper_limits has this condition's own limits on missed refreshes and freezes.
         replaced_checks=(*UNGATED_GUARDS, "missed_refreshes_percent", "freeze")),
     "stolen-time": Condition(
         {"freeze_p99_ms": 0}, {"base_delay_ms": 5, "jitter_ms": 1.5}, prepare_scenario=add_stolen_time,
@@ -160,12 +165,15 @@ CONDITIONS = {
     "reprojection": Condition(
         {"displayed_view_error_p99_deg": 0.5, "uncovered_frames_percent": 1, "freeze_p99_ms": 0},
         {"handover_blackout_ms": 40}, root_toml='client.reprojection = "equirectangular"', needs_head_motion=True,
+        # The guard on the view error is that of the synthetic head.
         reported_figures=("view_error_p99_deg", *COST_FIGURES), replaced_checks=("view_error_p99_deg",)),
     "h264": Condition(
-        {"tap_latency_p99_ms": 120, "freeze_p99_ms": 0}, player_count=40,
+        {"tap_latency_p99_ms": 120, "freeze_p99_ms": 0, "pose_age_p99_ms": 50, "predicted_frames_percent": 0.5},
+        player_count=40,
         generator_options=("--site-count=4", "--handovers-per-s=2"),
         root_toml='edge = {codec = "h264", bitrate_kbit_per_s = 3000, frame_scale = 5}',
-        reported_figures=("pose_age_p99_ms", "predicted_frames_percent", *COST_FIGURES),
+        reported_figures=COST_FIGURES,
+        # The guard on bytes is that of the reference profile.
         replaced_checks=("bytes_per_frame",)),
 }
 
