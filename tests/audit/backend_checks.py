@@ -35,7 +35,8 @@ def check_event_order(record: RunRecord) -> Cases:
     """A reader that follows its cursor stores each event once and in order, and misses none that it never had."""
     stored_events: list[Event] = []
     for row, events, _, preceding_events in replay_reader(record):
-        yield record.judge_row("error" not in row["reply"], row)
+        follows_restore = any(restore.start_s < row["time_s"] for restore in record.restores)
+        yield record.judge_row("error" not in row["reply"] and (follows_restore or not row["reply"]["missed"]), row)
         previous_id = preceding_events[-1].id if preceding_events else 0
         for event, fields in zip(events, row["reply"].get("events", [])):
             yield record.judge_row((event.previous_id, get_event_number(event.id), event.tick) ==

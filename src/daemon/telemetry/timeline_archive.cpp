@@ -84,7 +84,8 @@ void TimelineArchive::append_new_events() {
       std::cmp_greater(std::streamoff(file_.tellp()), (limits.memory_mib << 20U) / file_count_min)) {
     fs::create_directory(directory_);
     fs::permissions(directory_, fs::perms::owner_all);
-    file_ = std::ofstream(directory_ / fmt::format("{:020}", now.count()), std::ios::binary);
+    file_path_ = directory_ / fmt::format("{:020}", now.count());
+    file_ = std::ofstream(file_path_, std::ios::binary);
     file_start_time_ = now;
   }
   const Duration start_time = std::max(std::exchange(block_end_time_, now), tail.start_time);
@@ -94,7 +95,7 @@ void TimelineArchive::append_new_events() {
   file_.write(reinterpret_cast<const char*>(record.data()), std::ssize(record)).flush();
 }
 
-void TimelineArchive::remove_old_files() const {
+void TimelineArchive::remove_old_files() {
   const TimelineLimits& limits = store_.get_limits();
   const std::uintmax_t size_max =
       std::min(limits.memory_mib << 20U, fs::space(directory_).available / free_space_divisor);
@@ -103,6 +104,9 @@ void TimelineArchive::remove_old_files() const {
     size += fs::file_size(path);
     if (size > size_max || fs::file_time_type::clock::now() - fs::last_write_time(path) > limits.retention) {
       fs::remove(path);
+      if (path == file_path_) {
+        file_.close();  // An open file would keep its space, and grow unseen.
+      }
     }
   }
 }

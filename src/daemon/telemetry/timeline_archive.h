@@ -22,13 +22,14 @@ class TimelineArchive {
   void run_thread(const std::stop_token& stop_token);
   void load_files(const std::stop_token& stop_token);
   void append_new_events();
-  void remove_old_files() const;
+  void remove_old_files();
   /// Returns the newest first.
   [[nodiscard]] std::vector<std::filesystem::path> list_files() const;
 
   const std::filesystem::path directory_;
   TimelineStore& store_;
   TimelinePosition position_;
+  std::filesystem::path file_path_;
   std::ofstream file_;
   Duration file_start_time_{};
   Duration block_end_time_{};
