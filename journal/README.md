@@ -16,6 +16,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [Thrashing](thrashing.md)
 - [Hedged recovery](hedged-recovery.md)
 - [Evacuations and drains](evacuation.md)
+- [Hosts that lose CPU time](stolen-time.md)
 - [Handovers under hard conditions, on real processes](handover-matrix.md)
 
 ## Client
