@@ -26,6 +26,8 @@ TEST(RateController, an_unlimited_link_limits_nothing_until_large_frames_meet_a_
   EXPECT_EQ(budget.signature_percent, 100);
   EXPECT_EQ(budget.queueing_time, 0ms);
   link.has_loss_bursts = true;
+  EXPECT_EQ(controller.plan_budget(start_time, link, {}).queueing_time, 0ms);
+  link.mean_burst_length = 2;
   EXPECT_NEAR(controller.plan_budget(start_time, link, {}).pacing_kbit_per_s, 3 * 2880, 10);
   link.frame_size = link.frame_size_max = 600;
   EXPECT_GT(controller.plan_budget(start_time, link, {}).pacing_kbit_per_s, 4000U);

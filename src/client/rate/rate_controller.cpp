@@ -92,8 +92,10 @@ const ByteBudget& RateController::plan_budget(TimePoint now, const LinkEstimate&
   // Fewer frames would not drain the queue of other flows, but their parity, resends and second renderings may fill it.
   budget_.spare_shard_count = link.has_growing_queue ? 0 : shard_count_max;
   const bool has_large_frames = signature_size_ > 0 || link.data_shard_count > 2 * paced_burst_shard_count;
+  // Two losses in one large frame may be a coincidence.
+  const bool may_overflow = link.has_long_bursts() || link.has_frequent_bursts;
   const bool is_limited = link.ns_per_byte > 0 || link.silence_time > Duration{};
-  if (link.frame_size == 0 || !(is_limited || (has_large_frames && link.has_loss_bursts))) {
+  if (link.frame_size == 0 || !(is_limited || (has_large_frames && may_overflow))) {
     return budget_;
   }
 
