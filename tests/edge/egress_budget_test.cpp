@@ -39,6 +39,13 @@ TEST(EgressBudget, infers_the_link_speed_from_the_bytes_that_the_kernel_accepts)
   EXPECT_NEAR(estimate_bytes_per_s(sample, 0), 1e6, 1);
 }
 
+TEST(EgressBudget, measures_nothing_while_the_edge_stalls) {
+  LoadSample sample = create_lossy_sample(20, 0);
+  sample.host.overflow_byte_count = 50'000;
+  sample.stall_time = 30ms;
+  EXPECT_TRUE(std::isinf(estimate_bytes_per_s(sample, 0.5)));
+}
+
 TEST(EgressBudget, infers_it_from_the_feedback_if_the_kernel_reports_no_drop) {
   EXPECT_NEAR(estimate_bytes_per_s(create_lossy_sample(20, 0), 0.5), 1e6, 1);
 }

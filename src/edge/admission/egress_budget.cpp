@@ -77,6 +77,11 @@ void EgressBudget::record_sample(TimePoint now, LoadSample& sample, double media
     delivery.losses = {.tail_loss_count = static_cast<int>(work.tail_loss_count),
                        .head_loss_count = static_cast<int>(work.head_loss_count)};
   }
+  // The link idles while the edge stalls, and queues the burst that follows, so the delivery rate is not its capacity.
+  if (sample.stall_time > 2 * default_edge_poll_interval) {
+    delivery.has_standing_queue = false;
+    delivery.losses = {};
+  }
   // Frame rates follow the estimate with a delay, and a probe that runs ahead of them would end without a result.
   const bool is_probe_ahead = is_overloaded && controller_.get_bytes_per_s() >
                                                    2 * static_cast<double>(offered_size) / to_seconds(sample.interval);
