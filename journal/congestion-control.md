@@ -56,6 +56,28 @@ Simulated, each with the seed of its test. Loads are relative to the traffic on 
 | A shared queue of 200 ms for 200 sessions: load meanwhile | 3.5, without the worker's allowance | 1.4 |
 | 8 kB of inputs after a recovery at 128 kbit/s | Over 10 s | 1.5 s |
 | Inputs in a downlink outage with 5% uplink loss | Up to 8 s | 0.25 s |
+| H.264 at 640x360 px on the reference link, once two losses in a frame no longer start pacing: predicted frames, pose age p99 | 3.1%, 69 ms | 0, 36 ms |
+
+The first, second, fourth, fifth and seventh rows take their earlier figures from the entries of those bugs, and were not repeated.
+
+**Real queues: no result.** `benchmarks/overload.py --duration 22` ran on four cores with 18 to 23% stolen time, which overloaded the edge's CPU. The active sessions
+missed these percentages of their refreshes, against a goal of 0.05. The runs show neither a gain nor a regression, and must be repeated on quiet cores.
+
+| Experiment | Before | After | After, without samples from stalls |
+| --- | --- | --- | --- |
+| `shaped-ramp`, `htb` with 50 ms of queue | 6, 9, 34 | 44, 14, 5 | 24, 15 |
+| `shallow-ramp`, `tbf` with silent drops | 36 | 42 | |
+| `policed-ramp`, `nft limit` at the receiver | 13 | 21 | |
+
+In the first of those runs the capacity fell to 16 sessions. A stall leaves the link idle and then queues a burst, which may have been the cause, so such samples no longer count.
+
+## Open
+
+- On a link of 1.1 times their mean traffic, sessions still miss 1 to 4% of their refreshes, and up to 0.06% beside a free neighbor. Peaks of the frame size exceed such a link,
+  but the bound was not computed.
+- Gaps of 250 ms on a queue of 6 packets, recoveries at 64 kbit/s and the doubled load at 10% radio loss remain. None is shown to be physical.
+- A client that overstates its received bytes can hide a shared policer from its edge. The other sessions then limit themselves.
+- The uplink has no test for policers, since its messages are single datagrams.
 
 ## Failures and wrong guesses
 

@@ -200,12 +200,12 @@ TEST(InterStream, paces_frames_of_several_erasure_blocks) {
   EXPECT_LT(measure_largest_burst(1).value(), 1);
 }
 
-TEST(InterStream, known_issue_paces_frames_of_several_erasure_blocks_with_any_seed) {
+TEST(InterStream, paces_frames_of_several_erasure_blocks_with_any_seed) {
   double burst_ratio = 0;
   for (std::uint64_t seed = 2; seed <= 10 && burst_ratio < 1; ++seed) {
     burst_ratio = measure_largest_burst(seed).value_or(0);
   }
-  EXPECT_KNOWN_FAILURE(EXPECT_LT(burst_ratio, 1));
+  EXPECT_LT(burst_ratio, 1);
 }
 
 TEST(H264Stream, hands_over_through_the_signature_gate) {
