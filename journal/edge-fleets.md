@@ -38,3 +38,11 @@ An edge was replaced 20 times under new ids. Each stayed in the clients' lists, 
 
 The delay counts log entries, so an outage of the logic tier withdraws nothing, and it outlasts a restart. A client whose listed
 edges all fail still falls back to its configured ones. Dead ids stay in the operators' directory until `site remove`.
+
+## Replacing every edge in a rush hour
+
+`benchmarks/edge_replacement.py` starts each successor under a new id and address, and then sends SIGTERM. One run of 3ef852c with 2,000 players on 32 idle cores replaced 15
+edges three times. None of 8,062 handovers froze or was cancelled, no switch was ungated, and no promise was violated. The 45 replacements took 129 s and began 6 s into
+a load of `--duration 130`, so about the last two had no players, and the script exited with 1. Its default of 180 s has not run at that size.
+
+The first small run showed that late joins of the load generator knew only the edges of the start. They now get the servers that other players have learned.

@@ -45,16 +45,29 @@ The product's own `/faults/isolate` was not used for partitions, since it cannot
 
 ## Runs
 
-All had six voters and the default load, on a machine with two to four runnable threads per core.
+All had the default load, and six voters except seed 4, which had four. The machine had two to four runnable threads per core, and lost up to 49% of its CPU time to its host.
+From seed 5 on, each input costs a CRC of 256 KiB, so that the nodes apply inputs in parallel.
 
 | Seed | Code | Faults and restarts | Frames | Acknowledged inputs | Commands | Violations |
 | --- | --- | --- | --- | --- | --- | --- |
 | 1 | 3cf7ff5 | 201 | 221,814 | 75,909 | 123,443 | A and B. The run ended early, on an error of the script in `recover`. |
 | 2 | 3cf7ff5 | 377 | 398,271 | 105,876 | 234,465 | None. It ended early, since the script restored a backup from before `recover` without `--allow-other-cluster`. The manual now says so. |
+| 3 | 3cf7ff5 with the fix of A | 304 | 356,096 | 112,194 | 215,368 | B, twice. The checker was one tick off at a cold copy, which is corrected. |
+| 4 | The same | 251 | 330,768 | 69,618 | 218,845 | None |
+| 5 | d34a41b | 273 | 351,295 | 109,840 | 216,416 | B, C, and D in 7 cases |
+| 6 | f73dde1 | 366 | 436,872 | 161,576 | 337,138 | D in 298 cases, for up to 18 s |
+| 7 | 9ecacf5 | 84 | About 91,000 | | | D in 370 cases. E ended it during the downgrade. |
+| 8 | 9ecacf5, on eight cores, with six steps | About 130 | About 127,000 | | | D in 239 cases. A time limit ended it after `recover`. |
 
-In both, the last commands were unread when the script ended, so their survival was not checked.
+**No run lost, repeated or reordered an input, a command or an event, or showed a wrong frame, record, cue or content version.** In the four that ended early, the comparison of the
+last commands or the last page with the surviving history fails by construction, and shows nothing.
 
 | | Finding | State |
 | --- | --- | --- |
 | A | [A lagging node renewed a revoked session's credentials](bugs/state/renewal-on-a-lagging-node.md). | Fixed |
-| B | A join or a recovery gets a spare engine that has just hung, and waits for its timeout of 2 s. The gaps were 2.15 to 2.52 s. | Open |
+| B | A join or a recovery gets a spare engine that has just hung, and waits for its timeout of 2 s. The gaps were 2.15 to 2.63 s. | The client now leaves such a renderer. D hides whether that suffices. |
+| C | Restoring a backup from a history that another restore had undone gives `missed` events. The manual said so only of a replaced world. | The manual and the checker are corrected. |
+| D | Frames and acknowledgements take over 2 s. In seed 8, an input took 2 ms of wall-clock time, and the leader deferred up to 99% of the sessions, so the costlier rules had overloaded a logic tier that lacked CPU time. | **The time limits are not shown on this code.** The code and the rules changed together, so a regression is not excluded. It needs a run on an idle machine. |
+| E | An edge with engines was killed and started 180 ms later, and its UDP port was still bound. Running engines hold no such socket, so we infer an engine that was being spawned. | The packaged unit starts it again after 1 s. The audit now waits for the port. |
+
+A restore sometimes ran twice, since the imagined next release overwrites `last_restore_id`, and the command then reports a failure.

@@ -55,6 +55,24 @@ Further batches ran on f724cab, from the seeds 3000000, 4000000, 5000000 and 600
 | 6002949 | One voter is dead, one is isolated, and two restart 17 ms apart. The checker counted the first as ready for an entry that it had copied in its gate. | Fixed in the checker. The manual lists this wait. |
 | 6003368 | Beside a dead voter and a stalled disk, a rollout restarted three voters without an election between them. Each gate waited 0.3 to 0.9 s, so a join took 2.1 s. The simulated operator did not wait for a leader, as `/readyz` does. | Fixed in the simulator's procedure |
 
+Each row of the next batches continues the seeds of the one above, from 9200000, 9000000, 9300000 and 9100000. None lost an acknowledged input.
+
+| Code | Seeds on three, four, five and six voters | Failures |
+| --- | --- | --- |
+| 3cf7ff5 | 500, 2,400, 500, 2,400 | 9101336, 9101867, 9300403 |
+| The same with the corrections above | 300, 1,200, 300, 1,200 | None |
+| d34a41b with the fix of 9101867 | 400, 1,600, 400, 1,200 | None |
+| f73dde1 | 200, 800, 200, 800 | 9105207 |
+
+With the batches on f724cab and before, that is 4,850, 18,000, 4,650 and 14,600 seeds, on many different commits.
+
+| Seed | Cause | State |
+| --- | --- | --- |
+| 9101336 | A stop that the corrected checker and procedure no longer show. It was not traced separately. | Passes |
+| 9101867 | [A second recovery after a corrupt incarnation file](bugs/restore/corrupt-incarnation-file.md) | Fixed |
+| 9300403 | A client wakes from a suspension of 1 s during a recovery, and its report dates the switch before the new epoch's first frame. By reading, it switches without a refresh. No frame or input is wrong. | Open |
+| 9105207 | The leader returns to a memory snapshot while two of six voters are cut off, and two more then leave Raft until the partition ends. Commits stop for 4.4 s. The manual lists a stop in that case, but the checker does not excuse this one. | Open, and not traced further |
+
 ## Real processes
 
 Each node ran in its own network namespace. Four clients recorded their acknowledgements, and every frame's digest of taps was checked against them. All runs shared a busy machine.

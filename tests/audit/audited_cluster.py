@@ -89,6 +89,9 @@ class AuditedCluster:
         process.send_signal(signal_number)
         self.recorder.write_row("node_exit", node=name, was_running=was_running, signal_number=signal_number,
                                 exit_status=process.wait(TIMEOUT_S))
+        # An engine that was being spawned holds its edge's sockets until it gets the CPU time to close them.
+        wait_until(lambda: not subprocess.check_output([*self.network.get_command_prefix(name), "ss", "-Hlun"]),
+                   f"the sockets of node={name} to close")
 
     def run_command(self, *arguments: object, has_config: bool = True,
                     program_name: str = "audit_node") -> subprocess.CompletedProcess[str]:

@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import signal
 import subprocess
 import sys
 from collections.abc import Iterable, Iterator
@@ -23,6 +24,8 @@ def enter_namespaces() -> None:
     """Restarts the program as the first process of private namespaces, so no process or rule outlives it."""
     if os.getpid() != 1:
         os.execvp("unshare", [*UNSHARE_COMMAND, sys.executable, "-B", *sys.argv])
+    # The first process ignores a signal without a handler.
+    signal.signal(signal.SIGTERM, lambda *_: os._exit(2))
     os.environ["PATH"] += ":/usr/sbin"
     run_tool("mount -t tmpfs tmpfs /run")
     run_tool("ip link set lo up")
