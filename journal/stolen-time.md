@@ -42,7 +42,8 @@ The simulator has no shared hosts, so it cannot show what the last two rows gain
   of one host missed a quarter of their refreshes for a minute, mostly through the test's own relay. Under a CPU quota of a quarter of its demand, an edge could not pass
   the gate either, and its players missed 67 to 81% of their refreshes. Three returns within 2 s, or an evacuation, now end the longer timeout. At 37% stolen
   time, four runs with three returns alone missed 0 to 7%, four with four returns 0.5 to 48%, and two with four returns or an evacuation 72 and 80%, on a busier
-  machine. The final combination has no such run.
+  machine. On quiet cores, that combination missed 0% in one run, but gave a saturated host 8 ungated switches where 6 are allowed. Players who are asked to leave therefore
+  wait 230 ms, not 130. That gave 1 there, and 0.003% missed in one run under the quota, in which 53 of 70 players still left without the gate.
   An evacuation by the edge's quorum of freezes was not built: one train in a tunnel reaches that quorum.
 
 ## Costs
