@@ -250,6 +250,29 @@ Of the remaining 30 µs on Zen 3, the kernel has 9.5, the codec 6.5, the rendere
 loading only the used parts of an instance (about 60 of its 85 cache lines), letting the renderer draw into the encoder's reference (0.5 µs), one header mask per
 received datagram instead of three (0.25 µs), profile-guided optimization, and AF_XDP.
 
+### Result
+
+**The target is missed: the medians give 1.20 times.** These are all runs of `rush-hour --players 2000 --duration 30` at e30a16ce, alternating with 25d9a97 on 32 Zen 3 cores. Each cell
+has 25d9a97 first. Every promise held, the freeze p99 was 0, and the pose age p99 36 ms.
+
+| Seed | Sessions per edge core | Per generator core | Late decodes | Freeze p99 with them, ms | Tap p99, ms | Bytes per frame | Predicted frames | Stolen |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 71 | 398, 523 | 497, 419 | 0.78%, 0.003% | 33, 0 | 96, 94 | 877, 889 | 0.012%, 0 | 1.0%, 0.1% |
+| 901 | 467, 560 | 599, 457 | 0.13%, 0.002% | 17, 0 | 95, 94 | 905, 920 | 0.008%, 0.027% | 0, 0 |
+| 902 | 490, 615 | 616, 504 | 0.11%, 0.002% | 17, 0 | 94, 93 | 878, 892 | 0.010%, 0.026% | 0, 0 |
+
+The generator takes 19 to 31% more CPU time than that release's. Frames take 1.5% more bytes, and two seeds predicted more of them. We traced neither.
+
+**The crowd held in one of three runs** of `crowd-event --players 5000 --event-players 1500` at that commit, where it takes about 22 of the 32 cores.
+
+| Seed | Stolen | Freeze p99, ms | Frozen handovers | Missed refreshes | Promises |
+| --- | --- | --- | --- | --- | --- |
+| 21 | 18% | 3,817 | 3,422 of 4,961 | 26% | `freeze`, `inputs`, `recovery` and `history` violated; the generator lagged by over 100 ms |
+| 22 | 0.4% | 83 | 51 of 3,731 | 0.087% | `freeze` violated; the generator kept up, and every frozen handover was `edge_late` |
+| 23 | 0.1% | 0 | 1 of 3,882 | 0.0015% | Held |
+
+Seed 22 is not traced. Packing is a suspect, since a half-loaded worker that must share its core has no slack. Repeat it with a `packed_ratio_max` of 0.33 and of 0.
+
 ### Returning memory
 
 Eight edges that had served two 720p players held 369 MB. jemalloc's decay would also purge the huge pages and the resident reserve, on the threads that allocate. Instead, the reserve's thread
