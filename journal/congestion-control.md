@@ -91,3 +91,15 @@ In the first of those runs the capacity fell to 16 sessions. A stall leaves the 
 - **The cycle of repeated inputs continued in the middle** after a recovery, and the edge dropped them for 0.7 s. Restarting it gained 2.3 to 1.5 s.
 - **Charging resends by their bytes** saved two constants, but a burst then got one large resend instead of two, and tests of 2% and 10% loss froze handovers. Reverted.
 - **Pacing small frames on a shallow queue** did not remove its gaps of 250 ms: they came with the third seed instead of the sixth.
+
+## Later runs on idle cores
+
+`benchmarks/overload.py --duration 22` with d0f841d6, one run each, without stolen time. The goal is that 100 residents miss at most 0.05% of their refreshes.
+
+| Experiment | Missed | |
+| --- | --- | --- |
+| `shaped-ramp` | 0.027% | |
+| `shallow-ramp`, a `tbf` with silent drops | **0.89%** | Admission stopped at 205. |
+| `policed-ramp`, with nftables | **12%** | 400 were admitted, and the capacity then fell to 68. The longest gap was 1,450 ms. Not traced. |
+
+A rush hour of 2,000 players kept every promise and guard, with 0 of 743 handovers frozen.
