@@ -44,6 +44,7 @@ The simulator has no shared hosts, so it cannot show what the last two rows gain
   time, four runs with three returns alone missed 0 to 7%, four with four returns 0.5 to 48%, and two with four returns or an evacuation 72 and 80%, on a busier
   machine. On quiet cores, that combination missed 0% in one run, but gave a saturated host 8 ungated switches where 6 are allowed. Players who are asked to leave therefore
   wait 230 ms, not 130. That gave 1 there, and 0.003% missed in one run under the quota, in which 53 of 70 players still left without the gate.
+  Under a lasting link limit it then gave 89 handovers where 80 are allowed, so it now applies only if the edge states pauses.
   An evacuation by the edge's quorum of freezes was not built: one train in a tunnel reaches that quorum.
 
 ## Costs

@@ -40,8 +40,8 @@ SourceHealth SilenceDetector::assess_health(TimePoint now, const SourceSample& s
   // Another stall is far likelier than a crash, but a source that hardly runs between its stalls is not worth the wait.
   const bool is_stall_expected = source.is_stall_expected || now - return_times_.back() < damping_window;
   const bool should_outwait = is_stall_expected && !source.is_asked_to_leave && !is_source_stalling(now);
-  // A handover, also one that the edge has only asked for, waits for the gate through the expected stalls.
-  const bool is_handover_due = source.has_overlap || source.is_asked_to_leave;
+  // A handover, also one that a pausing edge has only asked for, waits for the gate through the expected stalls.
+  const bool is_handover_due = source.has_overlap || (source.is_asked_to_leave && source.has_stated_pauses);
   const bool is_crash_likely =
       witness_->is_radio_clear && !witness_->is_server_alive && !(is_handover_due ? is_stall_expected : should_outwait);
   switch_time_ = std::max(failure_time, source.activity_time + (should_outwait ? attempt_timeout : stall_timeout));

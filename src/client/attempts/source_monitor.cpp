@@ -47,7 +47,8 @@ SourceHealth assess_source_health(TimePoint now, FailureDetector& detector, cons
        .has_overlap = has_overlap,
        // A single stall adds at most a third of the tolerance.
        .is_stall_expected = status.should_evacuate || status.lateness_ms > site_lateness_tolerance_ms / 3,
-       .is_asked_to_leave = status.should_evacuate},
+       .is_asked_to_leave = status.should_evacuate,
+       .has_stated_pauses = status.pause_ms > 0},
       get_status_tick(now, context.timeline, status));
 }
 
