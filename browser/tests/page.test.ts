@@ -30,8 +30,9 @@ async function measureSkyColor(page: Page, selector: string): Promise<number[]> 
   );
 }
 
-async function waitForBlueSky(page: Page, selector: string): Promise<void> {
+async function waitForBlueSky(page: Page, selector: string, turnView?: () => Promise<unknown>): Promise<void> {
   await waitUntil("the sky is blue", async () => {
+    await turnView?.();
     const [red = 0, , blue = 0] = await measureSkyColor(page, selector);
     return blue > red + 30 && blue > 120;
   });
@@ -66,18 +67,20 @@ test("plays_the_page_at_the_size_of_a_phone", async (context) => {
 
   await page.tap("#motion");
   await page.waitForSelector("#motion[aria-pressed=true]");
-  const tiltDevice = (beta: number) =>
+  const tiltDevice = (beta: number, alpha = 0) =>
     page.evaluate(
-      (beta) => dispatchEvent(new DeviceOrientationEvent("deviceorientation", { alpha: 0, beta, gamma: 0 })),
+      (beta, alpha) => dispatchEvent(new DeviceOrientationEvent("deviceorientation", { alpha, beta, gamma: 0 })),
       beta,
+      alpha,
     );
   await tiltDevice(45);
   await waitUntil("the view shows the ground", async () => {
     const [, green = 0, blue = 0] = await measureSkyColor(page, "#view");
     return green >= blue;
   });
-  await tiltDevice(90);
-  await waitForBlueSky(page, "#view");
+  // The drags have left any heading, and the sky is white in some directions.
+  let heading = 0;
+  await waitForBlueSky(page, "#view", () => tiltDevice(90, (heading += 10) % 360));
 
   await page.tap("#ride");
   await waitUntil("library serves the player", async () => (await readText(page, "site")) === "● library");
