@@ -80,3 +80,8 @@ The two weighted runs with a host over 30% are judged as starved servers. Seed 3
 The city of 40,000 was not run, since it is to follow three passing runs of the crowd.
 
 Next: evacuate a server whose frames are late at its clients for seconds, whatever the length of its pauses; find why taps take 190 ms against a budget of 149; and stop second renderings while a shared path is late.
+
+## Questions for the full size
+
+3. Where does the time go in the city of 40,000 with every frame remote: in which stage, on which machines, and why on those? It needs about 280 cores for
+   edges and players, and 22 Gbit/s at about 240 Mbit/s per machine, so 256 machines of six cores. These runs measure the system. They do not replace the three passing runs of the crowd.
