@@ -4,16 +4,17 @@ A core is an index into the affinity mask of the calling process.
 """
 
 import csv
-import http.client
 import os
 import random
 import subprocess
 import time
 from collections import Counter, defaultdict
 from collections.abc import Sequence
-from contextlib import ExitStack, closing
+from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
+
+from node_metrics import fetch_metrics
 
 REFRESHES_PER_S = 60
 READY_TIMEOUT_S = 20
@@ -152,16 +153,7 @@ class LoadCluster:
             generator.wait(60)
 
     def fetch_metrics(self, site_index: int) -> dict[str, float]:
-        """Returns an edge's metrics by name, without the prefix "twinrender_". Returns none if it does not answer."""
-        port = EDGE_PORT + site_index + ADMIN_PORT_OFFSET
-        try:
-            with closing(http.client.HTTPConnection(self.address, port, timeout=0.5)) as connection:
-                connection.request("GET", "/metrics")
-                lines = connection.getresponse().read().decode().splitlines()
-        except (OSError, http.client.HTTPException):
-            return {}
-        samples = (line.removeprefix("twinrender_").rsplit(" ", 1) for line in lines if line.startswith("twinrender_"))
-        return {name: float(value) for name, value in samples}
+        return fetch_metrics(f"{self.address}:{EDGE_PORT + site_index + ADMIN_PORT_OFFSET}")
 
     def read_display_times(self, group_name: str) -> dict[str, list[float]]:
         """Returns, for each player who had a picture, the scenario times of its new frames in seconds."""

@@ -2,14 +2,15 @@
 """Records where one host of `twinrender run` spends its time, for time_table.py. Start it together with `run`."""
 
 import argparse
-import http.client
 import json
 import os
 import time
 import tomllib
-from collections import Counter
-from contextlib import closing, suppress
+from collections import defaultdict
+from contextlib import suppress
 from pathlib import Path
+
+from node_metrics import fetch_metrics
 
 CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 POLL_INTERVAL_S = 0.1
@@ -21,21 +22,9 @@ def list_admin_addresses(config_path: Path, host_address: str) -> list[str]:
             if node["address"].rpartition(":")[0] == host_address]
 
 
-def fetch_metrics(address: str) -> dict[str, float]:
-    """Returns a node's metrics by name, without the prefix "twinrender_". Returns none if it does not answer."""
-    try:
-        with closing(http.client.HTTPConnection(address, timeout=0.5)) as connection:
-            connection.request("GET", "/metrics")
-            lines = connection.getresponse().read().decode().splitlines()
-    except (OSError, http.client.HTTPException):
-        return {}
-    samples = (line.removeprefix("twinrender_").rsplit(" ", 1) for line in lines if line.startswith("twinrender_"))
-    return {name: float(value) for name, value in samples}
-
-
 def read_process_seconds() -> dict[str, float]:
     """Returns the times of the twinrender processes by subcommand. The relay is a part of `run`."""
-    seconds: dict[str, float] = Counter()
+    seconds: dict[str, float] = defaultdict(float)
     for directory in Path("/proc").glob("[0-9]*"):
         with suppress(FileNotFoundError, ProcessLookupError):
             if (directory / "comm").read_bytes() == b"twinrender\n":

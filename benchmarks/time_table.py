@@ -38,6 +38,9 @@ class Host:
         count = self.changes[f"{histogram_name}_seconds_count"]
         return 1000 * self.changes[f"{histogram_name}_seconds_sum"] / count if count else math.nan
 
+    def get_relay_hold_time_ms(self) -> float:
+        return float(self.report["usage"].get("relay_hold_time_max_ms", math.nan))
+
     def get_totals(self) -> Any:
         return self.report["players" if self.role == "player" else "servers"]
 
@@ -45,7 +48,7 @@ class Host:
         return int(sum(self.get_totals()["missed_refreshes"].values()))
 
     def get_missed_percent(self) -> float:
-        total_count = self.get_totals()["frame_count"] + self.count_missed_refreshes()
+        total_count: int = self.get_totals()["frame_count"] + self.count_missed_refreshes()
         return 100 * self.count_missed_refreshes() / total_count if total_count else math.nan
 
     def split_time(self) -> list[float]:
@@ -58,7 +61,8 @@ class Host:
 
 def find_role(host_report: dict[str, Any]) -> str:
     """Each host must have only one role."""
-    return max(PROGRAM_NAMES, key=lambda role: host_report["cpu_seconds"][PROGRAM_NAMES[role]])
+    cpu_seconds: dict[str, float] = host_report["cpu_seconds"]
+    return max(PROGRAM_NAMES, key=lambda role: cpu_seconds[PROGRAM_NAMES[role]])
 
 
 def find_percentile(bins: list[tuple[float, int]], percent: float) -> float:
@@ -92,7 +96,7 @@ def print_phases(hosts: dict[str, list[Host]]) -> None:
         ("logic", "Seal to commit, mean ms", lambda host: host.get_mean_ms("logic_commit_latency")),
         ("edge", "Request to the twin's first frame, mean ms", lambda host: host.get_mean_ms("edge_twin_lag")),
         ("edge", "Request to switch, mean ms", lambda host: host.get_mean_ms("edge_overlap")),
-        ("edge", "Longest wait in the relay, ms", lambda host: host.report["usage"].get("relay_hold_time_max_ms", 0)),
+        ("edge", "Longest wait in the relay, ms", Host.get_relay_hold_time_ms),
         ("edge", "Missed refreshes, %", Host.get_missed_percent),
         ("player", "Missed refreshes, %", Host.get_missed_percent)]
     rows = []

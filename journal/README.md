@@ -105,6 +105,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [The logic tier at 100,000 players](logic-tier-scale.md)
 - [The whole city on separate machines](full-city.md)
 - [The city with every frame remote](remote-city.md)
+- [Where the time goes in the city of 40,000](time-budget.md)
 - [Auditing the promises on real processes](promise-audit.md)
 - [Running on real hosts](real-hosts.md)
 

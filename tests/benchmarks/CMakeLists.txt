@@ -1,3 +1,5 @@
 find_program(TWINRENDER_PYTHON python3 HINTS /usr/bin REQUIRED)
-add_test(NAME benchmarks.trace_bound COMMAND ${TWINRENDER_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/trace_bound_test.py)
-set_tests_properties(benchmarks.trace_bound PROPERTIES ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/benchmarks)
+foreach(name time_table trace_bound)
+  add_test(NAME benchmarks.${name} COMMAND ${TWINRENDER_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/${name}_test.py)
+  set_tests_properties(benchmarks.${name} PROPERTIES ENVIRONMENT PYTHONPATH=${PROJECT_SOURCE_DIR}/benchmarks)
+endforeach()
