@@ -12,6 +12,8 @@
 #include <csignal>
 #include <cstring>
 #include <fstream>
+#include <future>
+#include <limits>
 
 #include "engine_library/engine_protocol.h"
 
@@ -72,12 +74,36 @@ class SpawnOptions {
     std::vector<char*> arguments(command.size() + 1);
     std::ranges::transform(command, arguments.begin(), [](std::string& argument) { return argument.data(); });
     pid_t process_id = 0;
-    check_spawn_result(posix_spawnp(&process_id, arguments[0], &actions_, &attributes_, arguments.data(), environ),
-                       "cannot start the engine " + command[0]);
+    // A child holds a copy of its parent thread's descriptor table until it first runs. If the edge were killed
+    // meanwhile, its sockets would stay bound, and its restart would fail.
+    auto result = std::async(std::launch::async, [&] {
+      unshare_descriptors();
+      return posix_spawnp(&process_id, arguments[0], &actions_, &attributes_, arguments.data(), environ);
+    });
+    check_spawn_result(result.get(), "cannot start the engine " + command[0]);
     return process_id;
   }
 
  private:
+  /// Gives the calling thread its own descriptor table with only the standard streams and copies_. Before Linux 5.9, or
+  /// where a filter forbids close_range(), the table stays shared and nothing is closed.
+  void unshare_descriptors() const {
+    // A signal handler on this thread would lack its descriptors.
+    sigset_t signals;
+    sigfillset(&signals);
+    pthread_sigmask(SIG_SETMASK, &signals, nullptr);
+    std::vector<int> kept_descriptors{STDERR_FILENO};
+    std::ranges::transform(copies_, std::back_inserter(kept_descriptors), &OwnedDescriptor::get_value);
+    std::ranges::sort(kept_descriptors, std::greater());
+    int last_descriptor = std::numeric_limits<int>::max();
+    for (const int descriptor : kept_descriptors) {
+      if (descriptor < last_descriptor) {
+        close_range(descriptor + 1, last_descriptor, CLOSE_RANGE_UNSHARE);
+      }
+      last_descriptor = descriptor - 1;
+    }
+  }
+
   posix_spawn_file_actions_t actions_{};
   posix_spawnattr_t attributes_{};
   std::vector<OwnedDescriptor> copies_;

@@ -1,9 +1,11 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <poll.h>
+#include <sys/ptrace.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <climits>
 #include <condition_variable>
 #include <csignal>
 #include <cstring>
@@ -424,6 +426,44 @@ TEST_F(EngineRendererTest, the_kernel_ends_every_process_when_the_edge_is_killed
   kill(edge_id, SIGKILL);
   waitpid(edge_id, nullptr, 0);
   expect_exits(processes);
+}
+
+/// Runs the traced process until it has created another, and returns that one, which is stopped and has not run yet.
+pid_t run_until_spawn(pid_t process_id) {
+  ptrace(PTRACE_SETOPTIONS, process_id, nullptr, long{PTRACE_O_TRACECLONE | PTRACE_O_TRACEVFORK | PTRACE_O_TRACEFORK});
+  pid_t thread_id = process_id;
+  while (thread_id > 0 && tgkill(process_id, thread_id, 0) == 0) {
+    ptrace(PTRACE_CONT, thread_id, nullptr, nullptr);
+    thread_id = waitpid(-1, nullptr, __WALL);
+  }
+  return check_system_call(thread_id, "waitpid");
+}
+
+TEST_F(EngineRendererTest, no_descriptor_outlives_an_edge_that_is_killed_while_it_starts_an_engine) {
+  // The writer represents the edge's UDP socket.
+  std::array<int, 2> ends{};
+  check_system_call(pipe2(ends.data(), O_CLOEXEC), "pipe2");
+  const OwnedDescriptor reader(ends[0]);
+  const pid_t edge_id = check_system_call(fork(), "fork");
+  if (edge_id == 0) {
+    if (close_range(INT_MAX, INT_MAX, 0) == 0 && ptrace(PTRACE_TRACEME, 0, nullptr, nullptr) == 0) {
+      std::raise(SIGSTOP);
+      start_engine("echo");
+    }
+    _exit(1);
+  }
+  close(ends[1]);
+  if (int status = 0; waitpid(edge_id, &status, 0) != edge_id || !WIFSTOPPED(status)) {
+    GTEST_SKIP() << "close_range() or ptrace() is unavailable";
+  }
+  const pid_t engine_id = run_until_spawn(edge_id);
+  kill(edge_id, SIGKILL);
+  while (check_system_call(waitpid(-1, nullptr, __WALL), "waitpid") != edge_id) {
+  }
+  pollfd descriptor{reader.get_value(), POLLIN};
+  EXPECT_EQ(poll(&descriptor, 1, 0), 1) << "the writer is still open";
+  kill(engine_id, SIGKILL);
+  waitpid(engine_id, nullptr, __WALL);
 }
 
 }  // namespace
