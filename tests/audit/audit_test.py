@@ -10,6 +10,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import timing_checks
+from event_checks import list_discards, list_pages
 from layouts import EVENT, EventKind, FramePixels, decode_event
 from network import exit_without_namespaces
 from promise_checker import CHECKS
@@ -58,6 +59,15 @@ def fork_history(record: RunRecord) -> None:
     """Serves an event that no history contains."""
     event = record.histories[-1].events[0]._replace(payload_crc=1)
     record.pages[0][0]["reply"]["events"].append({"payload": base64.b64encode(EVENT.pack(*event[1:])).decode()})
+
+
+def skip_unacknowledged_event(record: RunRecord) -> None:
+    """After a restore, a page reports an event as missed although no reader has acknowledged it."""
+    acknowledged_sequences = {discard.last_sequence for discard in list_discards(record, list(list_pages(record)))}
+    reply = next(row["reply"] for row, events in reversed(record.pages) if events and not row["reply"]["missed"] and
+                 row["reply"]["events"][0]["sequence"] not in acknowledged_sequences)
+    sequence = reply["events"].pop(0)["sequence"]
+    reply["missed"] = {"first_sequence": sequence, "last_sequence": sequence}
 
 
 def find_stored_page(record: RunRecord) -> Row:
@@ -114,6 +124,7 @@ EVENT_CORRUPTIONS: dict[str, Callable[[RunRecord], object]] = {
     "input_order": lambda record: append_event(record, EventKind.INPUT),
     "command_order": lambda record: append_event(record, EventKind.COMMAND),
     "event_order": lambda record: find_stored_page(record)["reply"]["events"].reverse(),
+    "missed_notices": skip_unacknowledged_event,
     "event_durability": fork_history,
 }
 CORRUPTIONS: dict[str, Callable[[RunRecord], object]] = EVENT_CORRUPTIONS | {
@@ -137,6 +148,9 @@ CORRUPTIONS: dict[str, Callable[[RunRecord], object]] = EVENT_CORRUPTIONS | {
     "replicas": lambda record: record.rows["replica"].append(
         (row := record.rows["replica"][-1]) | {"verified_checkpoint": row["verified_checkpoint"] | {"state_hash": 0}}),
     "node_exits": lambda record: record.rows["node_exit"][0].update(was_running=False),
+    "capacity": lambda record: (row := record.rows["edge"][0]).update(instance_count=row["max_sessions"] + 1),
+    "stream_events": lambda record: record.handles[find_frames(record)[0]["handle_id"]].rows["session_started"].clear(),
+    "stop_notices": delay_rows("frame"),
     "engine_cleanup": lambda record: record.rows["engine_cleanup"].append({"time_s": 0, "surviving_count": 1}),
     "timeline_accuracy": invent_attempts,
     "timeline_completeness": lose_timelines,
@@ -152,7 +166,7 @@ class AuditTest(unittest.TestCase):
             sys.executable, "-B", Path(__file__).with_name("run_audit.py"), directory,
             "--programs", os.environ["AUDIT_PROGRAMS"], "--library", os.environ["AUDIT_LIBRARY"],
             *"--voters 4 --sites 3 --players 4 --background-players 4 --commands-per-s 60 --step-interval-s 2".split(),
-            "--steps", "backup", "restore", "upgrade", "content_2"])
+            "--steps", "backup", "restore", "undo_restore", "upgrade", "content_2"])
         self.assertIn(result.returncode, (0, 1))
         self.assertLessEqual(list_violated_checks(RunRecord(load_rows(directory))), TIMED_CHECK_NAMES)
 

@@ -59,10 +59,14 @@ class AuditedCluster:
                                         backend_address=BACKEND_PORT))
         for name, site in self.sites.items():
             text += (f'[[edge]]\nsite_id = "{name}"\nlatitude = {site["latitude"]}\nlongitude = {site["longitude"]}\n'
-                     "worker_count = 2\ndrain_timeout_s = 10\n"
+                     f"worker_count = 2\ndrain_timeout_s = 10\nmax_sessions = {self.get_max_sessions(name)}\n"
                      + format_addresses(name, address=NODE_PORT, admin_address=ADMIN_PORT))
         (self.directory / "cluster.toml.new").write_text(text)
         (self.directory / "cluster.toml.new").replace(self.directory / "cluster.toml")
+
+    def get_max_sessions(self, edge: str) -> int:
+        """The last edge is usually full, so that it must refuse arrivals."""
+        return 4 if edge == self.edges[-1] else 1000
 
     def get_renderer_name(self, edge: str) -> str:
         """The edges take turns with the three kinds of renderers."""
@@ -89,9 +93,6 @@ class AuditedCluster:
         process.send_signal(signal_number)
         self.recorder.write_row("node_exit", node=name, was_running=was_running, signal_number=signal_number,
                                 exit_status=process.wait(TIMEOUT_S))
-        # An engine that was being spawned holds its edge's sockets until it gets the CPU time to close them.
-        wait_until(lambda: not subprocess.check_output([*self.network.get_command_prefix(name), "ss", "-Hlun"]),
-                   f"the sockets of node={name} to close")
 
     def run_command(self, *arguments: object, has_config: bool = True,
                     program_name: str = "audit_node") -> subprocess.CompletedProcess[str]:

@@ -1,74 +1,12 @@
-"""The promises of docs/backend.md. Each function's docstring states its promise."""
+"""The promises of docs/backend.md on commands and logins. Each function's docstring states its promise."""
 
 import itertools
-from collections.abc import Iterator
 
-from layouts import Event, EventKind, get_event_number
-from recording import Row
+from layouts import EventKind
 from run_record import Cases, RunRecord
 
-
-def replay_reader(record: RunRecord) -> Iterator[tuple[Row, list[Event], list[Event], list[Event]]]:
-    """Yields each page, its events, the stored events before it, and those that must precede its first.
-
-    A restored backup may be from a history that an earlier restore had undone. The events that the reader had
-    acknowledged in that history are then missed, and it takes them from its own copy."""
-    stored_events: list[Event] = []
-    undone_events: dict[int, Event] = {}
-    for row, events in record.pages:
-        page, preceding_events = row["reply"], stored_events
-        if page.get("rolled_back") or page.get("missed"):
-            kept_count = (page["rolled_back"] or page["missed"])["first_sequence"] - 1
-            undone_events |= {event.id: event for event in stored_events[kept_count:]}
-            preceding_events = stored_events[:kept_count]
-        if page.get("missed"):
-            history = record.histories[sum(restore.start_s < row["time_s"] for restore in record.restores)]
-            preceding_events += [event for event in history.events[kept_count:page["missed"]["last_sequence"]]
-                                 if event.id in undone_events]
-        yield row, events, stored_events, preceding_events
-        if row["is_stored"]:
-            stored_events = preceding_events
-            stored_events += events
-
-
-def check_event_order(record: RunRecord) -> Cases:
-    """A reader that follows its cursor stores each event once and in order, and misses none that it never had."""
-    stored_events: list[Event] = []
-    for row, events, _, preceding_events in replay_reader(record):
-        follows_restore = any(restore.start_s < row["time_s"] for restore in record.restores)
-        yield record.judge_row("error" not in row["reply"] and (follows_restore or not row["reply"]["missed"]), row)
-        previous_id = preceding_events[-1].id if preceding_events else 0
-        for event, fields in zip(events, row["reply"].get("events", [])):
-            yield record.judge_row((event.previous_id, get_event_number(event.id), event.tick) ==
-                                   (previous_id, fields["sequence"], fields["tick"]), row, event)
-            previous_id = event.id
-        if row["is_stored"]:
-            stored_events = preceding_events
-    yield None if stored_events == record.histories[-1].events else "the stored events are not the surviving history"
-
-
-def check_event_durability(record: RunRecord) -> Cases:
-    """An event that was served stays in the world, unless a restore returns to an earlier tick."""
-    for index, history in enumerate(record.histories):
-        for event in record.events.values():
-            if event.tick <= history.complete_tick:
-                is_expected = record.is_tick_in_history(event.tick, index)
-                yield None if is_expected == (event.id in history.event_ids) else f"{event} in history {index}"
-
-
-def check_rollback_notices(record: RunRecord) -> Cases:
-    """A page reports exactly the stored events that a restore has undone, under a new history_id."""
-    history_id = ""
-    for row, _, stored_events, _ in replay_reader(record):
-        if notice := row["reply"].get("rolled_back"):
-            kept_count = notice["first_sequence"] - 1
-            yield record.judge_row(
-                notice["last_sequence"] == len(stored_events) > kept_count and row["reply"]["history_id"] != history_id
-                and any(restore.start_s < row["time_s"] and restore.tick >= stored_events[-1].tick and
-                        not record.is_tick_in_history(stored_events[kept_count].tick, index + 1)
-                        for index, restore in enumerate(record.restores)), row)
-        if row["is_stored"]:
-            history_id = row["reply"].get("history_id")
+# It outlasts an outage of the audit.
+CLOSE_TICK_COUNT_MAX = 600
 
 
 def check_command_order(record: RunRecord) -> Cases:
@@ -107,7 +45,7 @@ def check_producer_state(record: RunRecord) -> Cases:
 
 
 def check_revocations(record: RunRecord) -> Cases:
-    """After /v1/sessions/close, also across a restore, no input applies, no token opens the session, none is issued."""
+    """/v1/sessions/close ends a session, even in a restore. No input applies, and no token opens it or is issued."""
     # A cold copy loses the later revocations.
     ticks = {row["session_id"]: row["reply"]["tick"] for row in record.rows["revocation"]
              if not any(cold["backup_tick"] < row["reply"]["tick"] <= cold["tick"]
@@ -115,6 +53,11 @@ def check_revocations(record: RunRecord) -> Cases:
     for event in record.events.values():
         if event.session_id in ticks and event.kind != EventKind.CLOSE:
             yield None if event.tick <= ticks[event.session_id] else f"{event} follows its revocation"
+    for history, start_tick in zip(record.histories, [0, *(restore.tick for restore in record.restores)]):
+        for session_id, tick in ticks.items():
+            if ((events := history.changes["avatar", session_id]) and
+                    history.complete_tick > max(tick, start_tick) + CLOSE_TICK_COUNT_MAX):
+                yield None if events[-1].kind == EventKind.CLOSE else f"{events[-1]} is of an open, revoked session"
     for row in record.rows["login"]:
         if row["session_id"] in ticks:
             yield record.judge_row(row["reply"].get("error") == "session_revoked", row)

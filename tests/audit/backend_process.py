@@ -12,7 +12,7 @@ import zlib
 from functools import partial
 from pathlib import Path
 
-from layouts import COMMAND
+from layouts import COMMAND, READER_NAMES
 from recorded_api import RecordedApi
 from recording import Recorder, Row, run_until_end_of_input
 
@@ -64,24 +64,36 @@ class Producer:
 
 
 class Reader:
-    def __init__(self, api: RecordedApi, seed: int) -> None:
-        self.api, self.random = api, random.Random(seed)
+    def __init__(self, api: RecordedApi, name: str, seed: int) -> None:
+        self.api, self.name, self.random = api, name, random.Random(f"{seed}/{name}")
         self.cursor = ""
         self.last_tick = 0
         self.acknowledgement_time_s = 0.0
+        # The first cursor precedes every acknowledgement.
+        while not self.cursor:
+            self.read_page()
 
     def read_page(self) -> None:
         """It discards some pages, as a backend does that crashes before its transaction commits."""
         is_stored = self.random.random() < 0.9
         request: Row = {"wait_ms": 200, "limit": self.random.choice([7, 10000, 10000])}
         page = self.api.call_api("page", "/v1/events", request | ({"cursor": self.cursor} if self.cursor else {}),
-                                 is_stored=is_stored)
+                                 reader=self.name, is_stored=is_stored)
         if is_stored and "error" not in page:
             self.cursor = page["cursor"]
             self.last_tick = page["events"][-1]["tick"] if page["events"] else self.last_tick
-        if self.cursor and time.monotonic() > self.acknowledgement_time_s + 1:
-            self.api.call_api("acknowledgement", "/v1/events/acknowledge", {"cursor": self.cursor})
-            self.acknowledgement_time_s = time.monotonic()
+
+    def read_and_acknowledge(self, stop_event: threading.Event) -> None:
+        while not stop_event.wait(0.01):
+            self.read_page()
+            if time.monotonic() > self.acknowledgement_time_s + 1:
+                self.api.call_api("acknowledgement", "/v1/events/acknowledge", {"cursor": self.cursor})
+                self.acknowledgement_time_s = time.monotonic()
+
+    def read_slowly(self, stop_event: threading.Event) -> None:
+        """It misses the events that the other reader acknowledges meanwhile."""
+        while not stop_event.wait(self.random.choice([0.1, 0.5, 2])):
+            self.read_page()
 
 
 def main() -> None:
@@ -89,14 +101,11 @@ def main() -> None:
     seed, account_count, commands_per_s = map(int, sys.argv[2:])
     recorder, stop_event = Recorder(directory, "backend"), threading.Event()
     producers = [Producer(RecordedApi(directory, recorder), id, seed, account_count) for id in PRODUCER_IDS]
-    reader = Reader(RecordedApi(directory, recorder), seed)
-
-    def read_pages() -> None:
-        while not stop_event.wait(0.01):
-            reader.read_page()
-
-    run_until_end_of_input([read_pages, *(partial(producer.run_until_stopped, commands_per_s / len(producers),
-                                                  stop_event) for producer in producers)], stop_event)
+    reader, slow_reader = (Reader(RecordedApi(directory, recorder), name, seed) for name in READER_NAMES)
+    run_until_end_of_input([
+        partial(reader.read_and_acknowledge, stop_event), partial(slow_reader.read_slowly, stop_event),
+        *(partial(producer.run_until_stopped, commands_per_s / len(producers), stop_event) for producer in producers)],
+        stop_event)
     # The last commands follow the last fault, so their events identify the surviving history.
     while reader.last_tick < max(producer.last_tick for producer in producers):
         reader.read_page()

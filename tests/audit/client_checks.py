@@ -147,8 +147,24 @@ def check_session_ends(record: RunRecord) -> Cases:
         yield None if causes.get(handle.end_reason) else record.describe_row(handle.rows["session_expired"][0])
 
 
+def check_stream_events(record: RunRecord) -> Cases:
+    """SESSION_STARTED precedes the first frame. FRAMES_RESUMED comes with the first frame after each FRAMES_STOPPED."""
+    for handle in record.handles.values():
+        if not (frames := handle.rows["frame"]):
+            continue
+        # A handle polls its events after it has recorded a refresh's frame.
+        times_s = [row["time_s"] for row in frames]
+        frame_counts = {name: [bisect.bisect(times_s, row["time_s"]) for row in handle.rows[name]]
+                        for name in ("session_started", "frames_stopped", "frames_resumed")}
+        yield record.judge_row(frame_counts["session_started"] in ([0], [1]), frames[0], frame_counts)
+        for row, count in zip(handle.rows["frames_stopped"], frame_counts["frames_stopped"]):
+            yield record.judge_row(count == len(frames) or {count, count + 1} & {*frame_counts["frames_resumed"]}, row)
+        for row, count in zip(handle.rows["frames_resumed"], frame_counts["frames_resumed"]):
+            yield record.judge_row({count - 1, count} & {*frame_counts["frames_stopped"]}, row)
+
+
 def check_handle_exclusion(record: RunRecord) -> Cases:
-    """Once an input of a session's later handle is applied, none of an earlier handle is."""
+    """Once an input of a session's later handle is applied, none of an earlier handle is, and its frames end."""
     for index, history in enumerate(record.histories):
         last_handle_ids: dict[int, int] = {}
         for event in history.events:
@@ -156,3 +172,7 @@ def check_handle_exclusion(record: RunRecord) -> Cases:
                 is_current = event.source_id >= last_handle_ids.get(event.session_id, 0)
                 yield None if is_current else f"{event} in history {index} is from a replaced handle"
                 last_handle_ids[event.session_id] = event.source_id
+    for earlier, later in itertools.combinations(record.handles.values(), 2):
+        if earlier.session_id == later.session_id and earlier.rows["frame"] and later.rows["input_acknowledged"]:
+            row, tick = earlier.rows["frame"][-1], later.rows["input_acknowledged"][0]["tick"]
+            yield record.judge_row(row["state_tick"] < tick, row, f"after an input of handle_id={later.id} at {tick}")

@@ -26,6 +26,13 @@ def check_node_exits(record: RunRecord) -> Cases:
         yield record.judge_row(row["was_running"] and row["exit_status"] == expected_status, row)
 
 
+def check_capacity(record: RunRecord) -> Cases:
+    """An edge never holds more sessions and twins than max_sessions. The cases are the samples of a full edge."""
+    for row in record.rows["edge"]:
+        if row["instance_count"] >= row["max_sessions"]:
+            yield record.judge_row(row["instance_count"] == row["max_sessions"], row)
+
+
 def check_engine_cleanup(record: RunRecord) -> Cases:
     """No engine process outlives its killed edge."""
     for row in record.rows["engine_cleanup"]:

@@ -10,6 +10,8 @@ INPUT = struct.Struct("<iiII")  # position, handle_id, sequence
 COMMAND = struct.Struct("<QII")  # account_id, producer_id, sequence
 EVENT = struct.Struct("<QQB3xIQQII")
 FRAME = struct.Struct("<10Q")
+# Only the first one acknowledges events.
+READER_NAMES = ("main", "slow")
 
 
 class EventKind(IntEnum):

@@ -19,6 +19,7 @@ class Operator:
         self.cluster, self.injector, self.random = cluster, injector, random.Random(seed)
         self.file_ids = itertools.count()
         self.backup_ticks: dict[str, int] = {}
+        self.replaced_world = "", 0  # The file name and the tick.
 
     def try_command(self, *arguments: object) -> str:
         """Returns the output, or an empty string after a failure."""
@@ -39,11 +40,25 @@ class Operator:
     def restore_backup(self) -> None:
         """Restores any earlier backup, also one of a replaced history. The monitor records the restore's tick."""
         name = self.random.choice(list(self.backup_ticks)[-2:])
-        self.cluster.recorder.write_row("restore_start", backup_tick=self.backup_ticks[name])
-        # A backup from before `recover` has another cluster id.
-        wait_until(lambda: self.try_command("restore", self.cluster.directory / name, "--allow-other-cluster", "--save",
-                                            self.cluster.directory / f"replaced-{next(self.file_ids)}"), "a restore")
-        time.sleep(1)
+        self.restore_file(name, self.backup_ticks[name])
+
+    def undo_restore(self) -> None:
+        self.restore_file(*self.replaced_world)
+
+    def restore_file(self, name: str, backup_tick: int) -> None:
+        def try_restore() -> bool:
+            saved_name = f"replaced-{next(self.file_ids)}"
+            # A backup from before `recover` has another cluster id.
+            output = self.try_command("restore", self.cluster.directory / name, "--allow-other-cluster", "--save",
+                                      self.cluster.directory / saved_name)
+            if output:
+                self.replaced_world = saved_name, int(re.findall(r"is restored at tick (\d+)", output)[0])
+            # The monitors must also see a restore whose command has failed, before the next one.
+            time.sleep(1)
+            return bool(output)
+
+        self.cluster.recorder.write_row("restore_start", backup_tick=backup_tick)
+        wait_until(try_restore, "a restore")
 
     def restart_nodes(self, program_name: str) -> None:
         for name in self.cluster.edges + self.cluster.voters:
@@ -51,6 +66,19 @@ class Operator:
                 self.cluster.stop_node(name, signal.SIGTERM)
                 self.cluster.program_names[name] = program_name
                 self.cluster.start_node(name)
+
+    def replace_voter(self) -> None:
+        """Removes the voter, and adds it again with an empty directory."""
+        name = self.injector.select_voter(self.random)
+        with self.injector.reserve_node(name), self.injector.record_fault("replacement", [name]):
+            self.repeat_command("member", "remove", name[1:])
+            self.cluster.stop_node(name, signal.SIGKILL)
+            self.injector.replace_disk(name, is_empty=True)
+            self.cluster.start_node(name)
+            self.repeat_command("member", "add", name[1:])
+
+    def rotate_keys(self) -> None:
+        self.repeat_command("keys", "rotate")
 
     def activate_format(self) -> None:
         status = wait_until(lambda: self.cluster.get_status(self.random.choice(self.cluster.voters)), "a status")
@@ -138,3 +166,9 @@ class Operator:
             if status := self.cluster.get_status(name):
                 self.cluster.recorder.write_row("replica", node=name, role=status["role"], is_ready=status["is_ready"],
                                                 **status["statistics"], **status["replica"])
+
+    def monitor_edge(self, name: str, stop_event: threading.Event) -> None:
+        while not stop_event.wait(0.25):
+            if status := self.cluster.get_status(name):
+                self.cluster.recorder.write_row("edge", node=name, max_sessions=self.cluster.get_max_sessions(name),
+                                                instance_count=status["statistics"]["instance_count"])

@@ -11,12 +11,13 @@ from pathlib import Path
 import backend_checks
 import client_checks
 import cluster_checks
+import event_checks
 import timing_checks
 from run_record import Cases, RunRecord, load_rows
 
 Check = Callable[[RunRecord], Cases]
 CHECKS: dict[str, Check] = {name.removeprefix("check_"): function
-                            for module in (client_checks, backend_checks, cluster_checks, timing_checks)
+                            for module in (client_checks, backend_checks, event_checks, cluster_checks, timing_checks)
                             for name, function in vars(module).items() if name.startswith("check_")}
 EXAMPLE_COUNT_MAX = 4
 

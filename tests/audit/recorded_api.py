@@ -25,15 +25,26 @@ class RecordedApi(ApiClient):
         """Returns the reply, which has an error after a status 409. The row omits the request, but has the fields."""
         if random.random() < 0.2:
             random.shuffle(self.connections)
-        start_s = time.monotonic()
+        start_s, attempt_count = time.monotonic(), 1
+        while (reply := self.try_request(path, request)) is None:
+            if time.monotonic() > start_s + RETRY_TIME_S:
+                raise TimeoutError(f"no logic node has answered path={path} for {RETRY_TIME_S} s")
+            self.connections.append(self.connections.pop(0))
+            attempt_count += 1
+            time.sleep(0.02)
+        self.recorder.write_row(row_type, start_s=start_s, reply=reply, node=self.connections[0].host,
+                                attempt_count=attempt_count, **fields)
+        return reply
+
+    def try_request(self, path: str, request: Row) -> Row | None:
+        """Returns None if the first node does not answer, or answers with status 503."""
         try:
             if path == "/v1/events":
-                reply = self.send_request("GET", f"{path}?{urllib.parse.urlencode(request)}", None, RETRY_TIME_S)
-            else:
-                reply = self.send_request("POST", path, json.dumps(request).encode(), RETRY_TIME_S)
+                return self.send_request("GET", f"{path}?{urllib.parse.urlencode(request)}", None, retry_time_s=0)
+            return self.send_request("POST", path, json.dumps(request).encode(), retry_time_s=0)
+        except TimeoutError:
+            return None
         except ApiError as error:
             if error.status != 409:
                 raise
-            reply = error.body
-        self.recorder.write_row(row_type, start_s=start_s, reply=reply, node=self.connections[0].host, **fields)
-        return reply
+            return error.body

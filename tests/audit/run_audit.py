@@ -24,7 +24,8 @@ from recording import Recorder, start_threads
 
 PLAYERS_PER_PROCESS = 6
 DEFAULT_STEPS = ("backup restore upgrade backup downgrade upgrade content_2 backup format restore content_1 crash_tier "
-                 "restore recover backup restore cold_copy wait cold_restore").split()
+                 "restore undo_restore replace_voter rotate_keys recover backup restore cold_copy wait "
+                 "cold_restore").split()
 SOURCE_DIRECTORY = Path(__file__).parent
 
 
@@ -84,7 +85,8 @@ def run_steps(operator: Operator, arguments: argparse.Namespace) -> None:
         "downgrade": partial(operator.restart_nodes, "audit_node"),
         "content_1": partial(operator.activate_content, 1), "content_2": partial(operator.activate_content, 2),
         "crash_tier": operator.crash_tier, "recover": operator.recover_tier, "cold_copy": operator.create_cold_copy,
-        "cold_restore": operator.restore_cold_copy, "wait": lambda: None}
+        "cold_restore": operator.restore_cold_copy, "wait": lambda: None, "undo_restore": operator.undo_restore,
+        "replace_voter": operator.replace_voter, "rotate_keys": operator.rotate_keys}
     for name in arguments.steps:
         time.sleep(arguments.step_interval_s)
         print(name, end=" ", flush=True)
@@ -119,7 +121,8 @@ def record_run(arguments: argparse.Namespace) -> None:
         "--first-session-id", 1_000_000])
     users = start_users(cluster, arguments)
     monitor_stop_event = threading.Event()
-    monitors = start_threads(partial(operator.monitor_voter, name, monitor_stop_event) for name in cluster.voters)
+    monitors = start_threads([*(partial(operator.monitor_voter, name, monitor_stop_event) for name in cluster.voters),
+                              partial(operator.monitor_edge, cluster.edges[-1], monitor_stop_event)])
     with run_injectors(injector, EDGE_FAULTS, injector.select_edge, arguments):
         with run_injectors(injector, VOTER_FAULTS, injector.select_voter, arguments):
             run_steps(operator, arguments)

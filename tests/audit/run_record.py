@@ -101,7 +101,7 @@ class RunRecord:
         return sorted(restores.values(), key=lambda restore: restore.tick)
 
     def build_history(self, end_tick: float) -> History:
-        event = max((event for event in self.events.values() if event.tick < end_tick),
+        event = max((event for event in self.events.values() if event.tick <= end_tick),
                     key=lambda event: (event.tick, event.id), default=None)
         events = []
         while event:
@@ -109,9 +109,13 @@ class RunRecord:
             event = self.events.get(event.previous_id)
         return History(events[::-1])
 
+    def get_history_index(self, tick: int) -> int:
+        """Returns the history in which tick was current."""
+        return sum(restore.tick < tick for restore in self.restores)
+
     def find_history(self, tick: int) -> History | None:
         """Returns the history in which tick was current, or None if a restore came before the backend read it."""
-        history = self.histories[sum(restore.tick < tick for restore in self.restores)]
+        history = self.histories[self.get_history_index(tick)]
         return history if tick <= history.complete_tick else None
 
     def is_tick_in_history(self, tick: int, history_index: int) -> bool:
@@ -119,10 +123,11 @@ class RunRecord:
         if history_index == 0 or tick > self.restores[history_index - 1].tick:
             return history_index == len(self.restores) or tick <= self.restores[history_index].tick
         backup_tick = self.restores[history_index - 1].backup_tick
-        backup_index = sum(restore.tick <= backup_tick for restore in self.restores)
-        return tick <= backup_tick and self.is_tick_in_history(tick, backup_index)
+        return tick <= backup_tick and self.is_tick_in_history(tick, self.get_history_index(backup_tick))
 
     def describe_row(self, row: Row) -> str:
+        if "reply" in row:
+            row = row | {"reply": {key: row["reply"][key] for key in row["reply"] if key not in ("events", "cursor")}}
         fields = json.dumps({key: value for key, value in row.items() if key not in ("time_s", "cues", "crcs")})
         return f"at {row['time_s'] - self.start_s:.3f} s: {fields[:400]}"
 

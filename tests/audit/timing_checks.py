@@ -6,6 +6,8 @@ from run_record import Cases, Handle, RunRecord
 
 LIMIT_S = 2
 OUTAGE_LIMIT_S = 5
+STOP_NOTICE_DELAY_S = 1
+POLL_DELAY_S = 0.2
 
 
 def get_deadline(record: RunRecord, start_s: float) -> float:
@@ -31,6 +33,20 @@ def check_frame_gaps(record: RunRecord) -> Cases:
         times_s = [handle.start_s, *(row["time_s"] for row in handle.rows["frame"]), handle.end_s]
         for start_s, end_s in itertools.pairwise(times_s):
             yield judge_wait(record, handle, start_s, end_s)
+
+
+def check_stop_notices(record: RunRecord) -> Cases:
+    """FRAMES_STOPPED reports a gap of over 1 s, and no shorter one."""
+    for handle in record.handles.values():
+        times_s = [handle.start_s, *(row["time_s"] for row in handle.rows["frame"])]
+        # A notice may be polled just after the frame that ends its gap.
+        notice_times_s = [row["time_s"] - POLL_DELAY_S for row in handle.rows["frames_stopped"]]
+        for start_s, end_s in itertools.pairwise(times_s):
+            is_reported = any(start_s < time_s <= end_s for time_s in notice_times_s)
+            if is_reported or end_s - start_s > STOP_NOTICE_DELAY_S + POLL_DELAY_S:
+                yield (None if is_reported and end_s - start_s > STOP_NOTICE_DELAY_S - POLL_DELAY_S else
+                       f"at {start_s - record.start_s:.3f} s: handle_id={handle.id} had no frame for "
+                       f"{end_s - start_s:.3f} s, with is_reported={is_reported}")
 
 
 def check_input_delays(record: RunRecord) -> Cases:
