@@ -143,23 +143,42 @@ std::unique_ptr<SimulatedCluster> start_long_path(double delay_ms, FrameLog& log
   return cluster;
 }
 
-// The edge learns of the address after one round trip, and validates it in a second. See docs/failures.md.
-TEST(AddressChange, costs_two_round_trips_on_a_long_path) {
+Duration measure_address_change_gap(double delay_ms) {
   FrameLog log;
-  const auto cluster = start_long_path(40, log);
+  const auto cluster = start_long_path(delay_ms, log);
   const std::int64_t change_us = cluster->get_time() / 1us;
   cluster->get_player("p1").change_address();
   cluster->advance_time(2s);
-  EXPECT_LT(get_longest_gap(log.get_frames(), change_us), 2 * 80ms + 2 * tick_period);
+  return get_longest_gap(log.get_frames(), change_us);
+}
+
+/// Returns whether a frame comes within timeout of the end of a tunnel that outlasts the instance's lease.
+bool try_resume_after_long_tunnel(double delay_ms, Duration timeout) {
+  FrameLog log;
+  const auto cluster = start_long_path(delay_ms, log);
+  cluster->get_player("p1").cut_radio(7s);
+  cluster->advance_time(7s);
+  return run_until_frame(*cluster, timeout);
+}
+
+// The edge learns of the address after one round trip, and validates it in a second. See docs/failures.md.
+TEST(AddressChange, costs_two_round_trips_on_a_long_path) {
+  EXPECT_LT(measure_address_change_gap(40), 2 * 80ms + 2 * tick_period);
 }
 
 // The address cookie, the admission and the first frame take one round trip each, and the first waits for a probe.
 TEST(LongTunnel, ends_with_frames_after_three_round_trips_on_a_long_path) {
-  FrameLog log;
-  const auto cluster = start_long_path(100, log);
-  cluster->get_player("p1").cut_radio(7s);
-  cluster->advance_time(7s);
-  EXPECT_TRUE(run_until_frame(*cluster, 3 * 200ms + 400ms));
+  EXPECT_TRUE(try_resume_after_long_tunnel(100, 3 * 200ms + 400ms));
+}
+
+TEST(KnownIssue, long_path_of_80_ms_loses_at_most_4_ticks_to_an_address_change) {
+  const Duration gap = measure_address_change_gap(40);
+  EXPECT_KNOWN_FAILURE(EXPECT_LT(gap, 5 * tick_period + 1ms));
+}
+
+TEST(KnownIssue, long_path_of_200_ms_resumes_within_500_ms_of_a_long_tunnel) {
+  const bool has_resumed = try_resume_after_long_tunnel(100, 500ms);
+  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(has_resumed));
 }
 
 TEST(LongTunnel, ends_on_the_nearest_edge) {

@@ -13,7 +13,8 @@ Frames go to the old address for at least one round trip, which exceeds 4 ticks 
 second one, but lets any player aim a stream at a third party, so it was not built.
 
 **Tests.** `PositionFixTest.follows_an_impossible_or_repeated_fix_that_lasts` and `FailureDetectorTest.silence_beyond_the_lease_fails_at_the_first_witness`.
-`radios.KnownIssue` has the two open bounds. The test that ignores a repeated wild fix contradicted the manual with its 10 s, and now uses 8 s.
+`radios.KnownIssue.long_path` has the two open bounds. For a time they had only tests of the bounds in round trips, while the manual kept its guarantees.
+The test that ignores a repeated wild fix contradicted the manual with its 10 s, and now uses 8 s.
 
 **Cost.** A wild fix that a receiver repeats for 8 to 15 s now causes a handover. An instance that outlives 6 s of silence, as with a longer
 lease, gets a competing recovery request.
