@@ -20,7 +20,7 @@ from pathlib import Path
 from typing import Any
 
 from rolling_upgrade import WARMUP_S, Upgrade
-from rules_rollout import FIGURE_NAMES, TIMEOUT_S, parse_options, wait_until
+from rules_rollout import TIMEOUT_S, check_report, parse_options, wait_until
 
 REPLACEMENT_COUNT = 3
 FLAG_KEYS = ("site_id", "latitude", "longitude", "address", "admin_address")
@@ -78,7 +78,7 @@ def count_cancellations(history_directory: Path) -> Counter[str]:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", type=Path, help="Such as build/release/bin/twinrender")
-    options = parse_options(parser, 180)
+    options = parse_options(parser, 240)
     with ExitStack() as cleanup:
         fleet = Fleet(options.program.resolve(), options.output, cleanup)
         fleet.start_cluster(options.players, options.duration)
@@ -86,27 +86,27 @@ def main() -> int:
         fleet.add_scenario_servers()
         for site in sites:
             fleet.replace_edge(site, 0)
-        load = fleet.start_process("loadgen", "loadgen", "--scenario", fleet.scenario_path, "--history",
-                                   "--output", options.output / "load", "--name", "replacement")
+        load = fleet.start_load("replacement")
+        # The load generator outlives its players, so its process does not show whether they still play.
+        load_end_time = time.monotonic() + options.duration
         time.sleep(WARMUP_S)
         start_time = time.monotonic()
-        for generation, site in itertools.product(range(1, REPLACEMENT_COUNT + 1), sites):
+        replacements = list(itertools.product(range(1, REPLACEMENT_COUNT + 1), sites))
+        for index, (generation, site) in enumerate(replacements):
             fleet.replace_edge(site, generation)
+            if time.monotonic() > load_end_time or load.poll() is not None:
+                raise TimeoutError(f"the load ended during replacement {index + 1} of {len(replacements)}; "
+                                   f"raise --duration from {options.duration}")
         print(f"{len(sites)} edges were replaced {REPLACEMENT_COUNT} times in {time.monotonic() - start_time:.1f} s")
-        is_during_load = load.poll() is None
         is_directory_current = set(fleet.get_edge_statuses()) == {f"{site['site_id']}-{REPLACEMENT_COUNT}"
                                                                   for site in sites}
         load.wait(options.duration + TIMEOUT_S)
     report = fleet.evaluate_history()
     cancellations = count_cancellations(options.output / "load/history")
 
-    for name in FIGURE_NAMES:
-        print(f"{name}: {report[name]}")
-    print(f"cancellations: {dict(cancellations)}\nreplaced during the load: {is_during_load}\n"
-          f"only the last edges are listed: {is_directory_current}\nviolations: {json.dumps(report['violations'])}")
-    has_failed = (report["violations"] or report["freeze_p99_ms"] or report["ungated_switch_count"] or
-                  cancellations["similarity_below_threshold"])
-    return 0 if is_during_load and is_directory_current and not has_failed else 1
+    print(f"cancellations: {dict(cancellations)}\nonly the last edges are listed: {is_directory_current}")
+    has_gate_failed = report["ungated_switch_count"] or cancellations["similarity_below_threshold"]
+    return 0 if check_report(report) and is_directory_current and not has_gate_failed else 1
 
 
 if __name__ == "__main__":

@@ -15,7 +15,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-from rules_rollout import FIGURE_NAMES, NODE_IDS, TIMEOUT_S, Rollout, parse_options, wait_until
+from rules_rollout import NODE_IDS, TIMEOUT_S, Rollout, check_report, parse_options, wait_until
 
 WARMUP_S = 6  # The scenario measures nothing in its first 5 s.
 LOOK_DURATION_S = 5
@@ -77,8 +77,7 @@ def main() -> int:
         upgrade = Upgrade(program, options.output, cleanup)
         upgrade.start_cluster(options.players, options.duration)
         upgrade.adopt_edges()
-        load = upgrade.start_process("loadgen", "loadgen", "--scenario", upgrade.scenario_path, "--history",
-                                     "--output", options.output / "load", "--name", "upgrade")
+        load = upgrade.start_load("upgrade")
         time.sleep(WARMUP_S)
         if options.content:
             upgrade.restart_edges(next_program)
@@ -97,11 +96,10 @@ def main() -> int:
     for node_id, replica in zip(NODE_IDS, replicas):
         print(f"node {node_id}: format_version={replica['format_version']} "
               f"state_hash={replica['verified_checkpoint']['state_hash']:016x} halt={replica['halt']}")
-    for name in (*FIGURE_NAMES, "handover_cancelled_count", "recovery_count"):
-        print(f"{name}: {report[name]}")
-    print(f"activated during the load: {is_during_load}\nviolations: {json.dumps(report['violations'])}")
+    has_passed = check_report(report, "handover_cancelled_count", "recovery_count")
+    print(f"activated during the load: {is_during_load}")
     is_one_world = len({replica["verified_checkpoint"]["state_hash"] for replica in replicas}) == 1
-    return 0 if is_one_world and is_during_load and not report["violations"] and report["freeze_p99_ms"] == 0 else 1
+    return 0 if has_passed and is_one_world and is_during_load else 1
 
 
 if __name__ == "__main__":

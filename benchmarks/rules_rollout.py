@@ -76,6 +76,10 @@ class Rollout:
             self.run_program("cluster", "down", self.config_path.parent, "--node", f"logic-{node_id}")
             self.start_node(node_id, "")
 
+    def start_load(self, name: str, *arguments: object) -> subprocess.Popen[bytes]:
+        return self.start_process("loadgen", "loadgen", "--scenario", self.scenario_path, "--history",
+                                  "--output", self.directory / "load", "--name", name, *arguments)
+
     def restart_logic_tier(self, pause_s: float) -> None:
         for status in sorted(self.get_statuses(), key=lambda status: bool(status["role"] == "leader")):
             time.sleep(pause_s)
@@ -99,6 +103,14 @@ class Rollout:
         return json.loads(text)
 
 
+def check_report(report: Any, *extra_figure_names: str) -> bool:
+    """Prints the figures, and returns whether no promise is violated and the p99 freeze is 0."""
+    for name in (*FIGURE_NAMES, *extra_figure_names):
+        print(f"{name}: {report[name]}")
+    print(f"violations: {json.dumps(report['violations'])}")
+    return not report["violations"] and report["freeze_p99_ms"] == 0
+
+
 def parse_options(parser: argparse.ArgumentParser, duration_s: int) -> argparse.Namespace:
     parser.add_argument("--output", type=Path, required=True, help="A new directory")
     parser.add_argument("--players", type=int, default=2000)
@@ -116,8 +128,7 @@ def main() -> int:
     with ExitStack() as cleanup:
         rollout = Rollout(options.program.resolve(), options.output, cleanup)
         rollout.start_cluster(options.players, options.duration)
-        load = rollout.start_process("loadgen", "loadgen", "--scenario", rollout.scenario_path, "--history",
-                                     "--output", options.output / "load", "--name", "rollout")
+        load = rollout.start_load("rollout")
         rollout.restart_logic_tier(options.duration / 5)
         wait_until(lambda: all(status["replica"]["rules_version"] == 2 for status in rollout.get_statuses()))
         is_during_load = load.poll() is None
@@ -129,12 +140,10 @@ def main() -> int:
         checkpoint = replica["verified_checkpoint"]
         print(f"node {node_id}: rules_version={replica['rules_version']} tick={checkpoint['tick']} "
               f"state_hash={checkpoint['state_hash']:016x} halt={replica['halt']}")
-    for name in FIGURE_NAMES:
-        print(f"{name}: {report[name]}")
     print(f"lost or repeated inputs: {report['violations'].get('inputs', {}).get('count', 0)}")
-    print(f"activated during the load: {is_during_load}\nviolations: {json.dumps(report['violations'])}")
+    print(f"activated during the load: {is_during_load}")
     is_one_world = len({replica["verified_checkpoint"]["state_hash"] for replica in replicas}) == 1
-    return 0 if is_one_world and is_during_load and not report["violations"] and report["freeze_p99_ms"] == 0 else 1
+    return 0 if check_report(report) and is_one_world and is_during_load else 1
 
 
 if __name__ == "__main__":

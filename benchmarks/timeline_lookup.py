@@ -52,8 +52,7 @@ def main() -> int:
         cluster = Upgrade(options.program.resolve(), options.output, cleanup)
         cluster.start_cluster(options.players, options.duration)
         cluster.adopt_edges()
-        load = cluster.start_process("loadgen", "loadgen", "--scenario", cluster.scenario_path, "--history",
-                                     "--output", options.output / "load", "--name", "lookup", "--first-session-id", 1)
+        load = cluster.start_load("lookup", "--first-session-id", 1)
         time.sleep(KILL_TIME_S)
         player_counts = {site_id: status["statistics"]["instance_count"] - status["statistics"]["twin_count"]
                          for site_id, status in cluster.get_edge_statuses().items()}
