@@ -106,6 +106,19 @@ TEST_F(TimelineArchiveTest, expired_files_are_removed) {
   EXPECT_EQ(list_files().size(), 1);
 }
 
+TEST_F(TimelineArchiveTest, events_go_to_a_new_file_after_the_open_one_was_removed) {
+  restart_process();
+  add_event(1, 1);
+  wait_until([&] { return fs::exists(path) && !list_files().empty() && !fs::is_empty(*list_files().begin()); });
+  fs::last_write_time(*list_files().begin(), fs::file_time_type::clock::now() - 61min);
+  wait_until([&] { return list_files().empty(); });
+  add_event(1, 2);
+  restart_process();
+  ASSERT_EQ(list_files().size(), 1);
+  wait_until([&] { return !list_sequences().empty(); });
+  EXPECT_THAT(list_sequences(), ElementsAre(2));
+}
+
 TEST_F(TimelineArchiveTest, unwritable_directory_leaves_the_events_in_memory) {
   std::ofstream(path).put('x');
   write_files(1);
