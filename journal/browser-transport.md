@@ -98,6 +98,22 @@ saw that time only in the process's total. The options were not built side by si
 are not authentic, or else a flood would shed native sessions. With 1, 3, 8, 16 and 32 browsers on an overloaded machine, the estimate was 85,
 142, 148, 203 and 231 sessions, as wake-ups were shared. No run has saturated the thread.
 
+## A flood with credentials
+
+Authentic records counted as relay time without a limit, so one browser could fill the thread, and the edge then refused every arrival. Each session
+now has a token bucket of 1,000 chunks per second. By reading, a client sends at most about 8 datagrams per tick.
+
+| Choice | Why |
+| --- | --- |
+| Per session, and kept until it is full again | A bucket per connection would be renewed by each of 500 handshakes per second. |
+| Chunks, not datagrams | One record holds hundreds of heartbeats or messages, and each costs a system call. |
+| Only authentic records spend, but an empty bucket drops before decryption | A forged source address must not use up a player's allowance. |
+| Each datagram of the edge adds a token | The browser's acknowledgements grow with the bitrate. |
+
+The gateway's socket also had no part in admission, although a browser's frames wait for the link there. Its queue and overflow now add to the workers'.
+Every worker sees that whole queue, since a share per worker would hide it on an edge that fills one worker of many. The test holds a queue with
+`UDP_CORK`. No run had browsers behind a real shaper.
+
 ## Set-up inside the client's timeouts
 
 The page holds the newest datagram until its channel opens. The client already measures a slow first reply again, as for a paused

@@ -29,18 +29,27 @@ Duration HostMonitor::read_cpu_time() const {
   return from_seconds(get_cpu_seconds());
 }
 
+UdpCounters HostMonitor::get_gateway_counters() const {
+  return gateway_ != nullptr ? gateway_->get_socket_counters() : UdpCounters{};
+}
+
+// A worker's frames for browsers leave its socket at once, and wait for the link in the gateway's.
 std::uint64_t HostMonitor::measure_send_queue(std::size_t worker_index) {
   UdpSocket& socket = (*workers_)[worker_index].get_socket();
   socket.flush();
-  return socket.get_counters().queued_byte_count;
+  return socket.get_counters().queued_byte_count + get_gateway_counters().queued_byte_count;
 }
 
 HostSample HostMonitor::take_sample() const {
   const std::deque<WorkerLoop>& workers = *workers_;
+  // The gateway's receive drops do not count, since any sender can cause them.
+  const UdpCounters gateway_counters = get_gateway_counters();
   HostSample sample{
       .cpu_time = read_cpu_time(),
       .gateway_time = gateway_ != nullptr ? gateway_->get_relay_time() : Duration{},
       .handshake_time = workers.front().get_handshake_time(),
+      .overflow_byte_count = gateway_counters.overflow_byte_count,
+      .queued_byte_count = gateway_counters.queued_byte_count,
       .core_count = core_count_,
       .link_bytes_per_s = payload_bytes_per_mbit * link_mbit_per_s_.value_or(std::numeric_limits<double>::infinity())};
   for (const WorkerLoop& worker : workers) {

@@ -34,6 +34,8 @@ class HostMonitor final : public EdgeHost {
   void wake_worker(std::size_t worker_index) override { (*workers_)[worker_index].wake_up(); }
 
  private:
+  [[nodiscard]] UdpCounters get_gateway_counters() const;
+
   std::deque<WorkerLoop>* workers_ = nullptr;
   const GatewayThread* gateway_ = nullptr;
   std::atomic<double> core_count_;

@@ -221,7 +221,7 @@ std::string EdgeMetrics::format_metrics(const EdgeStatus& status) const {
        {"edge_browser_refusals_total", status.gateway.refused_count,
         "Connectivity checks and paths that a limit refused."},
        {"edge_browser_rejected_datagrams_total", status.gateway.rejected_datagram_count,
-        "Malformed or forged STUN, DTLS and SCTP."},
+        "Malformed or forged STUN, DTLS and SCTP, and datagrams beyond a session's rate limit."},
        {"edge_browser_sent_bytes_total", status.gateway.sent_byte_count, "Bytes sent to browsers."},
        {"edge_draining", statistics.is_draining, "Whether the edge drains."},
        {"edge_migrations_paused", statistics.are_migrations_paused, "Whether the edge refuses optional handovers."},

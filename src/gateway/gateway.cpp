@@ -178,6 +178,11 @@ bool Gateway::handle_dtls_datagram(TimePoint now, const Address& browser, ByteVi
     return false;
   }
   Connection& connection = *path->second.connection;
+  BurstAllowance& allowance = get_chunk_allowance(connection);
+  if (allowance.get_balance(now) < chunk_cost) {
+    ++statistics_.rejected_datagram_count;
+    return false;
+  }
   const bool was_established = connection.dtls.is_established();
   if (!was_established) {
     connection.current_address = browser;
@@ -192,6 +197,8 @@ bool Gateway::handle_dtls_datagram(TimePoint now, const Address& browser, ByteVi
       has_record = true;
       is_valid = connection.sctp.handle_packet(
           now, packet, [&](ByteView message) { relay_to_edge(browser, path->second, message); });
+      // Only authentic records count, or else a forged source address could use up another player's allowance.
+      allowance.spend(now, std::max(SctpAssociation::count_chunks(packet), 1) * chunk_cost);
     });
   });
   if (!was_established) {
@@ -199,6 +206,10 @@ bool Gateway::handle_dtls_datagram(TimePoint now, const Address& browser, ByteVi
   }
   statistics_.rejected_datagram_count += is_valid ? 0 : 1;
   return was_established && has_record && is_valid;
+}
+
+BurstAllowance& Gateway::get_chunk_allowance(const Connection& connection) {
+  return chunk_allowances_.try_emplace(connection.credentials.token.session_id, chunk_burst).first->second;
 }
 
 void Gateway::relay_to_edge(const Address& browser, Path& path, ByteView datagram) {
@@ -222,10 +233,12 @@ void Gateway::handle_edge_datagram(TimePoint now, const Address& browser, ByteVi
   if (header->type == DatagramType::downlink) {
     connection.stream_time = now;
   }
+  get_chunk_allowance(connection).spend(now, -chunk_cost);
   connection.run_with_destination(browser, [&] { connection.sctp.send_message(datagram); });
 }
 
 void Gateway::handle_timeout(TimePoint now) {
+  std::erase_if(chunk_allowances_, [&](const auto& entry) { return entry.second.get_balance(now) == chunk_burst; });
   for (auto entry = connections_.begin(); entry != connections_.end();) {
     Connection& connection = *entry++->second;
     if (connection.has_ended(now)) {

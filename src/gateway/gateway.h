@@ -38,6 +38,10 @@ class Gateway {
   /// A browser checks an open connection about every 2.5 s.
   static constexpr Duration idle_timeout = 15s;
   static constexpr Duration handshake_timeout = 5s;
+  /// The connections of one session may together send one SCTP chunk per chunk_cost, after a burst of chunk_burst, and
+  /// one more for each datagram of the edge, which they acknowledge. The gateway drops the excess before decryption.
+  static constexpr Duration chunk_cost = 1ms;
+  static constexpr Duration chunk_burst = 500 * chunk_cost;
   /// Call handle_timeout() this often while there is a connection.
   static constexpr Duration timer_interval = 10ms;
 
@@ -46,7 +50,7 @@ class Gateway {
 
   /// Open connections outlast their key, since the edge judges the datagrams inside.
   void set_token_keys(std::vector<TokenKey> keys);
-  /// Returns true for an authentic datagram of a connection whose DTLS handshake has ended.
+  /// Returns true for an authentic datagram within its session's limit, of a connection whose DTLS handshake has ended.
   bool handle_browser_datagram(TimePoint now, const Address& browser, ByteView datagram);
   void handle_edge_datagram(TimePoint now, const Address& browser, ByteView datagram);
   void handle_timeout(TimePoint now);
@@ -70,6 +74,7 @@ class Gateway {
   bool try_free_slot(TimePoint now, SessionId session_id);
   bool try_add_address(Connection& connection, const Address& browser);
   void close_connection(const Connection& connection);
+  BurstAllowance& get_chunk_allowance(const Connection& connection);
   void relay_to_edge(const Address& browser, Path& path, ByteView datagram);
   void send_to_browser(const Address& browser, ByteView datagram);
 
@@ -82,6 +87,8 @@ class Gateway {
   std::map<std::string, std::unique_ptr<Connection>, std::less<>> connections_;
   std::map<Address, Path> paths_;
   BurstAllowance handshake_allowance_;
+  /// An entry remains until it is full again, so a new connection does not renew its session's burst.
+  std::map<SessionId, BurstAllowance> chunk_allowances_;
   GatewayStatistics statistics_;
 };
 

@@ -97,6 +97,8 @@ class GatewayThread::Implementation final : private GatewayNetwork {
   Gateway gateway;
   RelayTimeMeter relay_time;
 
+  [[nodiscard]] UdpCounters get_socket_counters() const { return socket_->get_counters(); }
+
   void set_realtime_priority(int priority) {
     const sched_param parameters{.sched_priority = priority};
     pthread_setschedparam(thread_.native_handle(), SCHED_FIFO | SCHED_RESET_ON_FORK, &parameters);
@@ -193,6 +195,10 @@ void GatewayThread::set_realtime_priority(int priority) {
 
 Duration GatewayThread::get_relay_time() const {
   return implementation_->relay_time.get_relay_time();
+}
+
+UdpCounters GatewayThread::get_socket_counters() const {
+  return implementation_->get_socket_counters();
 }
 
 GatewayStatistics GatewayThread::get_statistics() const {

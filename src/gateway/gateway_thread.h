@@ -21,6 +21,8 @@ class GatewayThread {
   void set_realtime_priority(int priority);
   /// Returns the total of a RelayTimeMeter, and never waits for the thread.
   [[nodiscard]] Duration get_relay_time() const;
+  /// Returns those of the socket toward the browsers, and never waits for the thread.
+  [[nodiscard]] UdpCounters get_socket_counters() const;
   [[nodiscard]] GatewayStatistics get_statistics() const;
 
  private:

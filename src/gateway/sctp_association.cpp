@@ -123,6 +123,15 @@ void SctpAssociation::send_message(ByteView message) {
   }
 }
 
+int SctpAssociation::count_chunks(ByteView packet) {
+  int chunk_count = 0;
+  visit_items(packet.subspan(std::min(common_header_size, packet.size())), [&](std::uint16_t, ByteView) {
+    ++chunk_count;
+    return true;
+  });
+  return chunk_count;
+}
+
 bool SctpAssociation::handle_packet(TimePoint now, ByteView packet, MessageHandler handle_message) {
   if (packet.size() < common_header_size + chunk_header_size) {
     return false;

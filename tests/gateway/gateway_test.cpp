@@ -128,6 +128,66 @@ TEST(Gateway, limits_the_rate_of_handshakes) {
   EXPECT_EQ(fixture.gateway.get_statistics().opened_count, 32 + 10);
 }
 
+TEST_F(GatewayTest, limits_the_flood_of_one_session_and_relays_the_others) {
+  const std::array flooding{connect_browser(1, issue_ice_credentials(1)), connect_browser(2, issue_ice_credentials(1))};
+  const auto other = connect_browser(3, issue_ice_credentials(2));
+  now += Gateway::chunk_burst;
+  for (std::uint32_t index = 0; index < 10'000; ++index, now += 100us) {
+    const auto& browser = flooding[index % 2];
+    browser->dtls.send_record(browser->peer->encode_data(100 + index / 2, Bytes{1}));
+    if (index % 20 == 0) {
+      other->dtls.send_record(other->peer->encode_data(100 + index / 20, Bytes{1}));
+    }
+    gateway.handle_timeout(now);
+  }
+  EXPECT_EQ(relayed_datagrams[1].size() + relayed_datagrams[2].size(), 500 + 999);
+  EXPECT_EQ(gateway.get_statistics().rejected_datagram_count, 10'000 - 500 - 999);
+  EXPECT_THAT(relayed_datagrams[3], SizeIs(500));
+}
+
+TEST_F(GatewayTest, counts_each_chunk_of_a_packet_toward_the_limit) {
+  const auto browser = connect_browser(1, issue_ice_credentials(1));
+  now += Gateway::chunk_burst;
+  Bytes packet = browser->peer->encode_packet(4, 0, {});
+  const Bytes heartbeat(packet.end() - 4, packet.end());
+  for (int count = 1; count < 100; ++count) {
+    packet.insert(packet.end(), heartbeat.begin(), heartbeat.end());
+  }
+  for (int count = 0; count < 100; ++count) {
+    browser->dtls.send_record(packet);
+  }
+  EXPECT_THAT(downlinks[1], SizeIs(500));
+}
+
+TEST_F(GatewayTest, gives_a_new_connection_of_a_flooding_session_no_new_burst) {
+  const auto browser = connect_browser(1, issue_ice_credentials(1));
+  now += Gateway::chunk_burst;
+  for (std::uint32_t index = 0; index < 490; ++index) {
+    browser->dtls.send_record(browser->peer->encode_data(100 + index, Bytes{1}));
+  }
+  browser->dtls.send_record(browser->peer->encode_packet(6, 0, {}));
+  gateway.handle_timeout(now);
+  ASSERT_EQ(gateway.get_statistics().connection_count, 0);
+  const auto successor = connect_browser(2, issue_ice_credentials(1));
+  for (std::uint32_t index = 0; index < 100; ++index) {
+    successor->dtls.send_record(successor->peer->encode_data(100 + index, Bytes{1}));
+  }
+  EXPECT_THAT(relayed_datagrams[2], SizeIs(7));
+}
+
+TEST_F(GatewayTest, charges_a_session_neither_for_forged_datagrams_nor_for_acknowledgements) {
+  const auto browser = connect_browser(1, issue_ice_credentials(1));
+  Bytes forged_datagram = browser->sent_datagrams.back();
+  forged_datagram.back() ^= 1U;
+  for (std::uint32_t index = 0; index < 2000; ++index) {
+    gateway.handle_browser_datagram(now, {.port = 1}, forged_datagram);
+    send_frame(1);
+    browser->dtls.send_record(browser->peer->encode_sack(index, 2));
+  }
+  browser->dtls.send_record(browser->peer->encode_data(100, Bytes{1}));
+  EXPECT_THAT(relayed_datagrams[1], SizeIs(1));
+}
+
 TEST_F(GatewayTest, closes_unfinished_idle_and_aborted_connections) {
   check_connectivity(1, issue_ice_credentials(1));
   const auto idle = connect_browser(2, issue_ice_credentials(2));
@@ -150,8 +210,7 @@ TEST_F(GatewayTest, keeps_a_connection_of_a_deleted_key_and_opens_no_other) {
   EXPECT_FALSE(check_connectivity(2, issue_ice_credentials(1)));
 }
 
-// Running clients keep their fingerprints through an upgrade of the edges.
-TEST_F(GatewayTest, reports_only_authentic_records_as_datagrams_of_a_channel) {
+TEST_F(GatewayTest, reports_only_authentic_records_within_the_limit_as_datagrams_of_a_channel) {
   const IceCredentials credentials = issue_ice_credentials(1);
   const auto browser = connect_browser(1, credentials);
   // The gateway ignores this record, since no connection has its address.
@@ -164,6 +223,13 @@ TEST_F(GatewayTest, reports_only_authentic_records_as_datagrams_of_a_channel) {
   EXPECT_FALSE(gateway.handle_browser_datagram(now, {.port = 1}, forged_record));
   EXPECT_FALSE(gateway.handle_browser_datagram(now, {.port = 1}, encode_binding_request(credentials)));
   EXPECT_TRUE(gateway.handle_browser_datagram(now, {.port = 1}, record));
+  browser->port = 1;
+  for (std::uint32_t index = 1; index < 500; ++index) {
+    browser->dtls.send_record(browser->peer->encode_data(100 + index, Bytes{1}));
+  }
+  browser->port = 2;
+  browser->dtls.send_record(browser->peer->encode_data(600, Bytes{1}));
+  EXPECT_FALSE(gateway.handle_browser_datagram(now, {.port = 1}, browser->sent_datagrams.back()));
 }
 
 TEST(RelayTimeMeter, excludes_handshakes_and_floods) {
@@ -182,6 +248,7 @@ TEST(RelayTimeMeter, excludes_handshakes_and_floods) {
   EXPECT_EQ(meter.get_relay_time(), 20us);
 }
 
+// Running clients keep their fingerprints through an upgrade of the edges.
 TEST(DtlsCertificate, is_a_fixed_function_of_the_token_key) {
   EXPECT_EQ(DtlsCertificate({1, {1}}).compute_fingerprint(),
             "31:F0:01:97:34:46:B0:A1:67:4C:50:63:92:81:81:8D:A2:B1:08:0B:BA:08:7B:BF:A7:03:79:24:77:D4:C1:12");
