@@ -78,6 +78,21 @@ TEST_F(PausedDisplay, completes_a_recovery) {
   expect_frames_after_pause();
 }
 
+TEST(SuspensionDuringARecovery, switches_at_a_refresh) {
+  for (Duration phase{}; phase < tick_period; phase += 2ms) {
+    Scenario scenario = create_street(2, 8);
+    add_player(scenario, 0, 0).taps.clear();
+    SimulatedCluster cluster(scenario, get_tiny_game());
+    cluster.advance_time(3s);
+    cluster.get_site("s1").crash();
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.get_site("s2").get_statistics().instance_count > 0; }, 1s));
+    cluster.advance_time(15ms);
+    cluster.get_player("p1").suspend(600ms + phase);
+    cluster.run_to_end();
+    EXPECT_TRUE(have_promises_held(cluster.evaluate_run())) << "phase_ms=" << phase / 1ms;
+  }
+}
+
 TEST_F(PausedDisplay, gets_acknowledgements_after_the_destination_of_its_recovery_has_lost_its_feed) {
   cluster.get_player("p2").leave();
   cluster.advance_time(1s);

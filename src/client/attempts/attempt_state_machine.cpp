@@ -331,9 +331,8 @@ bool AttemptStateMachine::should_switch_without_refresh(TimePoint now) const {
   if (!source_ || twin == nullptr || !twin->is_granted() || !is_display_paused(now)) {
     return false;
   }
-  // A suspended process requests no frames, so one that was due within the pause shows that only the display has
-  // paused.
-  return has_source_failed() && is_display_paused(context_.timeline.get_arrival_deadline(twin->get_newest_tick()));
+  // After a suspension of the whole process, a frame can arrive before the display's first refresh.
+  return has_source_failed() && now - planner_.get_device_stall_time() > silence_timeout;
 }
 
 bool AttemptStateMachine::try_await_twin(TimePoint now, Duration timeout, TimePoint& deadline) {

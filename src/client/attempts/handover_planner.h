@@ -35,6 +35,8 @@ class HandoverPlanner {
   /// Returns the handover to start now, if any. Call it once per selection_interval while no attempt runs.
   [[nodiscard]] std::optional<HandoverPlan> plan_handover(TimePoint now, const HandoverConditions& conditions);
   [[nodiscard]] Departure get_departure(TimePoint now, const HandoverConditions& conditions) const;
+  /// Returns when the device's last stall or suspension ended.
+  [[nodiscard]] TimePoint get_device_stall_time() const { return device_stall_time_; }
   [[nodiscard]] bool is_handover_announced() const { return is_handover_announced_; }
 
  private:
