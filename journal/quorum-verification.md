@@ -70,8 +70,10 @@ With the batches on f724cab and before, that is 4,850, 18,000, 4,650 and 14,600 
 | --- | --- | --- |
 | 9101336 | A stop that the corrected checker and procedure no longer show. It was not traced separately. | Passes |
 | 9101867 | [A second recovery after a corrupt incarnation file](bugs/restore/corrupt-incarnation-file.md) | Fixed |
-| 9300403 | A client wakes from a suspension of 1 s during a recovery, and its report dates the switch before the new epoch's first frame. By reading, it switches without a refresh. No frame or input is wrong. | Open |
-| 9105207 | The leader returns to a memory snapshot while two of six voters are cut off, and two more then leave Raft until the partition ends. Commits stop for 4.4 s. The manual lists a stop in that case, but the checker does not excuse this one. | Open, and not traced further |
+| 9300403 | A client woke from a suspension during a recovery, and a new frame arrived before its first refresh. It took that for a paused display, switched at once, and its report dated the switch 14 ms early. | Fixed: such a switch waits 45 ms after the device has resumed. `SuspensionDuringARecovery.*` |
+| 9105207 | First read as a documented stop that the checker should excuse, which was wrong. A follower's clone, whose clock had lost 553 ms, passed the gate and stopped. Two voters took the original's clock for a loss of their own time. With two of six cut off, no majority could refute that, so both entered the gate for 4.2 s. | Fixed: the clock of a superseded process raises no suspicion. `SixVoters.*` |
+
+The last fix leaves D open. There the duplicate never passes the gate, so nothing marks either process as the earlier one.
 
 ## Real processes
 

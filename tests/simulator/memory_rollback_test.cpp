@@ -107,5 +107,22 @@ TEST(ThreeVotersKnownIssue, do_not_take_the_clock_of_a_former_duplicate_for_lost
   EXPECT_KNOWN_FAILURE(EXPECT_TRUE(do_commits_resume_after_duplicate(10s)));
 }
 
+TEST(SixVoters, do_not_take_the_clock_of_a_former_duplicate_for_lost_time) {
+  SimulatedCluster cluster(create_handover_scenario(6), get_tiny_game());
+  cluster.advance_time(1s);
+  const std::vector<SimulatedLogicNode*> voters = list_nodes_from_leader(cluster);
+  SimulatedLogicNode& duplicate = cluster.create_duplicate_voter(*voters[1]);
+  duplicate.rewind_monotonic_clock(voters[1]->read_clock() - 10s);
+  duplicate.replace_disk(voters[1]->get_disk().get_files());
+  voters[1]->isolate();
+  duplicate.start();
+  cluster.advance_time(1500ms);
+  voters[4]->isolate();
+  voters[5]->isolate();
+  duplicate.retire();
+  voters[1]->reconnect();
+  EXPECT_TRUE(wait_for_commits(cluster, 5s));
+}
+
 }  // namespace
 }  // namespace twinrender

@@ -158,8 +158,16 @@ class Consensus::Implementation {
     }
   }
 
+  /// Returns whether the sender's node has since passed the gate in another process. A learner that has not passed it
+  /// as a voter has no generation, and makes no promise.
+  [[nodiscard]] bool is_from_superseded_process(NodeId sender_id, const PeerMessage& message) const {
+    return message.generation.number != 0 && message.generation < find_generation(context.known_generations, sender_id);
+  }
+
   void handle_member_message(TimePoint now, NodeId sender_id, PeerMessage& message) {
-    if (context.lost_time_detector.has_peer_clock_jumped(now, sender_id, message)) {
+    // The known offset is that of the later process, whose machine has another clock.
+    if (!is_from_superseded_process(sender_id, message) &&
+        context.lost_time_detector.has_peer_clock_jumped(now, sender_id, message)) {
       suspect_lost_time(now, sender_id);
     }
     compare_commits(now, sender_id, message);
@@ -252,8 +260,7 @@ class Consensus::Implementation {
   }
 
   void handle_raft_message(TimePoint now, NodeId sender_id, PeerMessage& message) {
-    // A learner that has not passed the gate as a voter has no generation, and makes no promise.
-    if (message.generation.number != 0 && message.generation < find_generation(context.known_generations, sender_id)) {
+    if (is_from_superseded_process(sender_id, message)) {
       return;
     }
     if (resumption_check && !is_vote_permitted(*resumption_check, message)) {
