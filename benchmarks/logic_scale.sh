@@ -14,6 +14,9 @@
 # Options, written as --name=value, replace those of the case. On several machines, each runs --on-host with its index
 # in the list, and --merge judges all results. Each voter and then each learner takes one host, and the remaining hosts
 # run the edges. KEYS is a copy of one `keys generate --output KEYS`, and all nodes must be ready by START_UNIX_S.
+#
+# PROFILE=1 adds a line for each node. It has [p50, p99, mean] of each stage over the last 600 entries, and for each group
+# of threads [count, cores in user mode, in the kernel, runnable but waiting for a core].
 
 set -euo pipefail
 
@@ -86,6 +89,10 @@ else
   report=$("$program" benchmark logic "${arguments[@]}")
 fi
 
+if [[ -n ${PROFILE:-} ]]; then
+  jq --compact-output '.nodes[] | {role, stages_ms: (.stages_ms // {} | map_values([.[]])),
+    threads: (.threads // {} | map_values([.[]]))}' <<<"$report"
+fi
 jq --compact-output "{sessions, entities, edges, rule_cost_us, find_nearest, offered_handovers_per_s,
   offered_joins_per_s, offered_inputs_per_s, applied_inputs_per_s,
   deferred_share, updates_per_edge_per_s, elections, entry_size_limit, feed_node_changes,

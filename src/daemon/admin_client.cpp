@@ -125,6 +125,10 @@ LogicStatus AdminClient::get_brief_logic_status() const {
   return parse_status<LogicStatus>(address_, send_request(admin_paths::brief_status), "consensus");
 }
 
+nlohmann::json AdminClient::get_profile() const {
+  return parse_status<nlohmann::json>(address_, send_request(admin_paths::profile), "stages");
+}
+
 HeartbeatReply AdminClient::get_heartbeats() const {
   return decode_reply<HeartbeatReply>(address_, send_request(admin_paths::heartbeats));
 }

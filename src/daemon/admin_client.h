@@ -50,6 +50,8 @@ class AdminClient {
   [[nodiscard]] LogicStatus get_logic_status() const;
   /// Only a leader fills the fields that grow with the edges.
   [[nodiscard]] LogicStatus get_brief_logic_status() const;
+  /// See format_logic_profile().
+  [[nodiscard]] nlohmann::json get_profile() const;
   [[nodiscard]] HeartbeatReply get_heartbeats() const;
   /// See TimelineStore.
   [[nodiscard]] TimelineReply find_timeline_events(const TimelineQuery& query) const;

@@ -8,6 +8,7 @@ inline constexpr const char* readiness = "/readyz";
 inline constexpr const char* metrics = "/metrics";
 inline constexpr const char* status = "/status";
 inline constexpr const char* brief_status = "/status/brief";
+inline constexpr const char* profile = "/profile";
 inline constexpr const char* heartbeats = "/heartbeats";
 inline constexpr const char* timeline = "/timeline";
 inline constexpr const char* timeline_tail = "/timeline/tail";

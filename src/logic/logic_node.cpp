@@ -13,6 +13,7 @@
 #include "logic/replica.h"
 #include "logic/rules_rollout.h"
 #include "logic/sequencer.h"
+#include "logic/stage_profile.h"
 #include "logic/verification/replica_reports.h"
 #include "logic/verification/state_confirmation.h"
 #include "world/state_hash.h"
@@ -70,6 +71,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   friend class LogicNode;
 
   void apply_entry(TimePoint now, ByteView encoding) override {
+    const auto apply_scope = measure_stage(Stage::apply);
     const TimePoint commit_time = std::exchange(commit_time_, never);
     pacer_.record_entry(now, encoding.size());
     const TimePoint start_time = settings_.read_processing_clock();
@@ -92,21 +94,33 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
       // The reports are in transit while the updates are built.
       report_applied_state();
     }
+    const auto feed_scope = measure_stage(Stage::feed);
     feed_.send_tick(now, *events);
     backends_.add_results(*events);
     const std::optional<TimePoint> seal_time = sequencer_ ? sequencer_->retire_entry(state_.get_tick()) : std::nullopt;
     if (seal_time && commit_latencies_.size() < commit_latency_count_max) {
       commit_latencies_.push_back(commit_time - *seal_time);
     }
+    if (StageProfile* profile = settings_.stage_profile) {
+      const Duration speculation_time = inputs.speculation_time - previous_inputs.speculation_time;
+      profile->record_time(Stage::speculation, speculation_time);
+      profile->record_time(Stage::input_commit, inputs.total_time - previous_inputs.total_time - speculation_time);
+      profile->record_time(Stage::quorum_wait, seal_time ? commit_time - *seal_time : Duration{});
+      profile->finish_entry();
+    }
   }
 
+  [[nodiscard]] StageProfile::Scope measure_stage(Stage stage) const { return {settings_.stage_profile, stage}; }
+
   void prepare_entry(ByteView encoding) override {
+    const auto preparation_scope = measure_stage(Stage::preparation);
     commit_time_ = never;
     const TimePoint start_time = settings_.read_processing_clock();
     replica_.prepare_entry(encoding);
     preparation_time_ = settings_.read_processing_clock() - start_time;
     if (sequencer_) {
       // The entry is in transit, and other threads run its inputs.
+      const auto sequencing_scope = measure_stage(Stage::sequencing);
       sequencer_->erase_retired_inputs();
     }
   }
@@ -120,7 +134,10 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
 
   [[nodiscard]] Duration get_total_apply_time() const override { return total_apply_time_; }
 
-  bool append_snapshot_part(Bytes& output) override { return replica_.append_snapshot_part(output); }
+  bool append_snapshot_part(Bytes& output) override {
+    const auto scope = measure_stage(Stage::snapshot);
+    return replica_.append_snapshot_part(output);
+  }
 
   [[nodiscard]] bool can_start_snapshot() const override { return replica_.can_start_snapshot(); }
 
@@ -330,6 +347,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
 
   /// edge_boot_id is absent for the commands of a peer or an operator.
   void accept_commands(ByteView commands, std::optional<BootId> edge_boot_id = std::nullopt) {
+    const auto scope = measure_stage(sequencer_ ? Stage::sequencing : Stage::intake);
     const auto prefetch = [&](std::span<const SessionId> session_ids) {
       if (sequencer_) {
         sequencer_->prefetch_sessions(session_ids);
@@ -454,6 +472,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
 
   /// Seals the current tick. The ticks that were missed become an empty range.
   void seal_entry() {
+    const auto sequencing_scope = measure_stage(Stage::sequencing);
     const Duration seal_delay = now_ - get_seal_deadline();
     const TickClockReading reading = clock_.get_clock().read(now_);
     last_sealed_tick_ = count_ticks(reading.tick_time);
@@ -507,7 +526,9 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
                            .clock_epoch = reading.epoch,
                            .rules_version = sealed_rules_version_,
                            .checkpoint = checkpoint};
-    if (!consensus_.submit_entry(now_, sequencer_->seal_entry(now_, header))) {
+    Bytes entry = sequencer_->seal_entry(now_, header);
+    const auto replication_scope = measure_stage(Stage::replication);
+    if (!consensus_.submit_entry(now_, std::move(entry))) {
       sequencer_->discard_last_entry();
     } else if (checkpoint) {
       sealed_checkpoint_tick_ = checkpoint->tick;
@@ -588,7 +609,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   }
 
   /// Runs handle at time now.
-  void process_event(TimePoint now, const auto& handle) {
+  void process_event(TimePoint now, Stage stage, const auto& handle) {
+    const auto scope = measure_stage(stage);
     now_ = now;
     handle();
     finish_event();
@@ -657,11 +679,13 @@ LogicNode::LogicNode(TimePoint now, const LogicSettings& settings, const Game& g
 LogicNode::~LogicNode() = default;
 
 void LogicNode::handle_peer_message(TimePoint now, NodeId sender_id, ByteView message) {
-  implementation_->process_event(now, [&] { implementation_->handle_peer_message(sender_id, message); });
+  implementation_->process_event(now, Stage::replication,
+                                 [&] { implementation_->handle_peer_message(sender_id, message); });
 }
 
 void LogicNode::handle_edge_message(TimePoint now, ConnectionId connection_id, ByteView message) {
-  implementation_->process_event(now, [&] { implementation_->handle_edge_message(connection_id, message); });
+  implementation_->process_event(now, Stage::intake,
+                                 [&] { implementation_->handle_edge_message(connection_id, message); });
 }
 
 void LogicNode::handle_edge_disconnect(ConnectionId connection_id) {
@@ -670,19 +694,21 @@ void LogicNode::handle_edge_disconnect(ConnectionId connection_id) {
 }
 
 void LogicNode::handle_backend_request(TimePoint now, BackendRequest request) {
-  implementation_->process_event(now, [&] { implementation_->backends_.add_request(now, std::move(request)); });
+  implementation_->process_event(now, Stage::intake,
+                                 [&] { implementation_->backends_.add_request(now, std::move(request)); });
 }
 
 void LogicNode::handle_disk_completion(TimePoint now, const DiskCompletion& completion) {
-  implementation_->process_event(now, [&] { implementation_->consensus_.handle_disk_completion(now, completion); });
+  implementation_->process_event(now, Stage::replication,
+                                 [&] { implementation_->consensus_.handle_disk_completion(now, completion); });
 }
 
 void LogicNode::handle_speculation_end(TimePoint now) {
-  implementation_->process_event(now, [&] { implementation_->consensus_.handle_timeout(now); });
+  implementation_->process_event(now, Stage::replication, [&] { implementation_->consensus_.handle_timeout(now); });
 }
 
 void LogicNode::handle_timeout(TimePoint now) {
-  implementation_->process_event(now, [&] {
+  implementation_->process_event(now, Stage::replication, [&] {
     // Before a seal, consensus_ must have the chance to suspect its clock.
     if (now >= std::min(implementation_->consensus_.get_deadline(), implementation_->get_seal_deadline())) {
       implementation_->consensus_.handle_timeout(now);

@@ -10,6 +10,7 @@
 
 namespace twinrender {
 
+class StageProfile;
 class TaskPool;
 
 struct LogicSettings {
@@ -26,6 +27,8 @@ struct LogicSettings {
   /// A thread of apply_pool calls it, and must cause a call of LogicNode::handle_speculation_end(). If it is empty, the
   /// node blocks until an entry's inputs have run.
   std::function<void()> report_speculation_end;
+  /// Receives the time of each stage of each entry. It may be null.
+  StageProfile* stage_profile = nullptr;
 };
 
 struct LogicStatistics {

@@ -119,7 +119,10 @@ class FileDisk::Implementation {
       create_spare(0ms);
     }
     for (const DiskQueue queue : {DiskQueue::log, DiskQueue::background}) {
-      threads_.emplace_back([this, queue](const std::stop_token& stop_token) { run_queue(stop_token, queue); });
+      threads_.emplace_back([this, queue](const std::stop_token& stop_token) {
+        pthread_setname_np(pthread_self(), queue == DiskQueue::log ? "disk-log" : "disk-background");
+        run_queue(stop_token, queue);
+      });
     }
   }
 

@@ -9,7 +9,7 @@
 namespace twinrender {
 
 /// A data directory of real files, with one thread for each DiskQueue.
-class FileDisk final : public Disk {
+class FileDisk : public Disk {
  public:
   /// Runs on a disk thread. It must post the completion to the thread that owns the node.
   using CompletionHandler = std::function<void(DiskCompletion)>;

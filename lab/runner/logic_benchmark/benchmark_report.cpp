@@ -83,6 +83,24 @@ ReportJson format_node_result(const LogicStatus& before, const LogicStatus& afte
           {"commit_latency_ms", format_percentiles(commit.p50, commit.p99, commit.p999, commit.max)}};
 }
 
+ReportJson format_profile_result(const nlohmann::json& before, const nlohmann::json& after, double duration_s) {
+  ReportJson result;
+  for (const auto& [name, summary] : after.at("stages").items()) {
+    for (const char* key : {"p50", "p99", "mean"}) {
+      result["stages_ms"][name][key] = round_decimal(1000 * summary.at(key).get<double>(), 2);
+    }
+  }
+  for (const auto& [name, times] : after.at("threads").items()) {
+    const nlohmann::json earlier_times = before.at("threads").value(name, nlohmann::json::object());
+    result["threads"][name]["count"] = times.at("count").get<std::size_t>();
+    for (const std::string key : {"user", "system", "runnable"}) {
+      result["threads"][name][key + "_cores"] =
+          round_decimal((times.at(key).get<double>() - earlier_times.value(key, 0.0)) / duration_s, 2);
+    }
+  }
+  return result;
+}
+
 ReportJson format_driver_result(const DriverStatistics& statistics, double duration_s) {
   return {{"inputs_per_s", statistics.commands.input_count / duration_s},
           {"handovers_per_s", statistics.commands.handover_count / duration_s},

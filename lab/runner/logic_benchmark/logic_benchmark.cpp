@@ -149,6 +149,7 @@ class LogicBenchmark {
     double driver_cpu_seconds = 0;
     HostCounters host;
     std::vector<LogicStatus> nodes;
+    std::vector<std::optional<nlohmann::json>> profiles;  ///< Parallel to nodes.
   };
 
   void join_when_ready() {
@@ -189,6 +190,8 @@ class LogicBenchmark {
         status = node->find_status(&AdminClient::get_logic_status);
       }
       sample.nodes.push_back(status ? std::move(*status) : node->admin.get_logic_status());
+      sample.profiles.push_back(phase_ >= BenchmarkPhase::warm_up ? node->find_status(&AdminClient::get_profile)
+                                                                  : std::nullopt);
     }
     return sample;
   }
@@ -270,6 +273,9 @@ class LogicBenchmark {
     for (std::size_t index = 0; index < last.nodes.size(); ++index) {
       nodes.push_back(format_node_result(first.nodes[index], last.nodes[index], duration_s));
       nodes.back()["elections"] = last.nodes[index].consensus.term - initial.nodes[index].consensus.term;
+      if (first.profiles[index] && last.profiles[index]) {
+        nodes.back().update(format_profile_result(*first.profiles[index], *last.profiles[index], duration_s));
+      }
     }
     DriverStatistics statistics;
     for (std::future<DriverStatistics>& result : driver_results_) {
