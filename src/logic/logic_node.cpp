@@ -61,8 +61,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
         replica_(game, static_cast<std::uint32_t>(extend_hash(0, settings.consensus.random_seed)),
                  {.pool = settings.apply_pool,
                   .read_clock = settings.read_processing_clock,
-                  .handle_speculation_end = settings.report_speculation_end}),
-        feed_(state_, clock_.get_clock(), edges, settings.apply_pool),
+                  .handle_speculation_end = settings.report_pool_progress}),
+        feed_(state_, clock_.get_clock(), edges, settings.apply_pool, settings.report_pool_progress),
         consensus_(now, settings.consensus, disk, *this, *this) {
     finish_event();
   }
@@ -77,7 +77,9 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     const TimePoint start_time = settings_.read_processing_clock();
     const ApplyStatistics& inputs = state_.get_input_applier().get_statistics();
     const ApplyStatistics previous_inputs = inputs;
-    const TickEvents* events = replica_.apply_entry(encoding);
+    // The feed's threads read the inputs' payloads, and the log may drop the entry meanwhile.
+    applied_entry_.assign(encoding.begin(), encoding.end());
+    const TickEvents* events = replica_.apply_entry(applied_entry_);
     const Duration apply_time = settings_.read_processing_clock() - start_time + std::exchange(preparation_time_, {}) +
                                 (inputs.early_time - previous_inputs.early_time);
     total_apply_time_ += apply_time;
@@ -95,6 +97,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
       report_applied_state();
     }
     const auto feed_scope = measure_stage(Stage::feed);
+    feed_start_time_ = settings_.read_processing_clock();
     feed_.send_tick(now, *events);
     backends_.add_results(*events);
     const std::optional<TimePoint> seal_time = sequencer_ ? sequencer_->retire_entry(state_.get_tick()) : std::nullopt;
@@ -127,7 +130,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
 
   [[nodiscard]] bool should_postpone_entry(TimePoint now) override {
     commit_time_ = std::min(commit_time_, now);
-    return settings_.report_speculation_end && state_.get_input_applier().is_speculating();
+    return feed_.is_building() || (settings_.report_pool_progress && state_.get_input_applier().is_speculating());
   }
 
   void apply_recovery(ClusterId predecessor_id) override { replica_.apply_recovery(predecessor_id); }
@@ -146,9 +149,24 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   [[nodiscard]] bool should_postpone_snapshot() const override { return !state_.get_restore_buffer().data.empty(); }
 
   void restore_snapshot(ByteView snapshot) override {
+    feed_.finish_updates(now_);
     feed_.suspend_subscriptions();
     replica_.restore_snapshot(snapshot);
     confirmation_.replace_own_state(replica_.get_applied_state());
+  }
+
+  void handle_pool_progress() {
+    if (feed_.is_building()) {
+      const auto scope = measure_stage(Stage::feed);
+      feed_.send_built_updates(now_);
+      if (feed_.is_building()) {
+        return;
+      }
+      if (StageProfile* profile = settings_.stage_profile) {
+        profile->record_time(Stage::feed_build, settings_.read_processing_clock() - feed_start_time_);
+      }
+    }
+    consensus_.handle_timeout(now_);
   }
 
   void confirm_states() {
@@ -394,7 +412,10 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     }
     const ConsensusStatus status = consensus_.get_status();
     cluster_id_ = status.cluster_id;
-    replica_.set_cluster_id(cluster_id_);
+    if (state_.get_history_id().cluster_id != cluster_id_) {
+      feed_.finish_updates(now_);
+      replica_.set_cluster_id(cluster_id_);
+    }
     if (status.is_clock_suspect && !status.is_caught_up) {
       // The estimate lags by the lost time, and a leader that continued it would seal ticks that clients have
       // displayed.
@@ -639,7 +660,9 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   LogicClock clock_;
   /// Each peer's ReplicaReport::replica_id at its last reply to this process.
   std::map<NodeId, std::uint32_t> live_replica_ids_;
+  Bytes applied_entry_;  ///< It outlives feed_, whose threads read it.
   FeedServer feed_;
+  TimePoint feed_start_time_;
   BackendServer backends_{state_,
                           extend_hash(extend_hash(0, settings_.consensus.node_id), settings_.consensus.random_seed)};
   EdgePositions edge_positions_;  ///< Only while consensus_ needs them.
@@ -703,8 +726,8 @@ void LogicNode::handle_disk_completion(TimePoint now, const DiskCompletion& comp
                                  [&] { implementation_->consensus_.handle_disk_completion(now, completion); });
 }
 
-void LogicNode::handle_speculation_end(TimePoint now) {
-  implementation_->process_event(now, Stage::replication, [&] { implementation_->consensus_.handle_timeout(now); });
+void LogicNode::handle_pool_progress(TimePoint now) {
+  implementation_->process_event(now, Stage::replication, [&] { implementation_->handle_pool_progress(); });
 }
 
 void LogicNode::handle_timeout(TimePoint now) {

@@ -24,9 +24,9 @@ struct LogicSettings {
   std::function<TimePoint()> read_processing_clock = [] { return TimePoint{}; };
   /// Runs the inputs of thread-safe rules and builds the feed. It calls read_processing_clock. Null for one thread.
   TaskPool* apply_pool = nullptr;
-  /// A thread of apply_pool calls it, and must cause a call of LogicNode::handle_speculation_end(). If it is empty, the
-  /// node blocks until an entry's inputs have run.
-  std::function<void()> report_speculation_end;
+  /// A thread of apply_pool calls it, and must cause a call of LogicNode::handle_pool_progress(). If it is empty, the
+  /// node blocks until an entry's inputs have run and its updates are built.
+  std::function<void()> report_pool_progress;
   /// Receives the time of each stage of each entry. It may be null.
   StageProfile* stage_profile = nullptr;
 };
@@ -73,7 +73,7 @@ class LogicNode {
   /// The request must be within the limits of protocol/backend_commands.h.
   void handle_backend_request(TimePoint now, BackendRequest request);
   void handle_disk_completion(TimePoint now, const DiskCompletion& completion);
-  void handle_speculation_end(TimePoint now);
+  void handle_pool_progress(TimePoint now);
   void handle_timeout(TimePoint now);
   /// May change with every other call.
   [[nodiscard]] TimePoint get_deadline() const;

@@ -18,17 +18,18 @@ enum class Stage : std::uint8_t {
   snapshot,     ///< Serializing the state.
   preparation,  ///< Updating the queries' index, and starting the speculation.
   apply,        ///< The whole entry, with the part of its inputs that the event loop runs or waits for.
-  feed,         ///< Building the updates.
+  feed,         ///< Building the updates or collecting them from the threads, and the subscriptions that have waited.
   // These overlap the above.
   input_commit,  ///< The part of apply that validates and commits speculated inputs, or runs them serially.
   speculation,   ///< From its start to the end of its last task.
+  feed_build,    ///< Until the threads have built the updates of the previous entry.
   log_write,     ///< The longest time until an operation on the log was durable.
   quorum_wait,   ///< From sealing to commit, on the leader.
 };
 
-inline constexpr std::array<std::string_view, 11> stage_names{
-    "intake", "sequencing",   "replication", "snapshot",  "preparation", "apply",
-    "feed",   "input_commit", "speculation", "log_write", "quorum_wait"};
+inline constexpr std::array<std::string_view, 12> stage_names{
+    "intake", "sequencing",   "replication", "snapshot",   "preparation", "apply",
+    "feed",   "input_commit", "speculation", "feed_build", "log_write",   "quorum_wait"};
 
 struct StageSummary {
   Duration mean{};

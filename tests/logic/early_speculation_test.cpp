@@ -43,7 +43,7 @@ class EarlySpeculation : public testing::Test, protected ThreadedBuild, protecte
     edit_settings = [this](LogicSettings& settings) {
       settings.apply_pool = &pool;
       settings.read_processing_clock = [] { return BlockingGame::thread_time; };
-      settings.report_speculation_end = [] {};
+      settings.report_pool_progress = [] {};
     };
     restart_node(0, blocking_game);
     run_for(2s);
@@ -72,7 +72,7 @@ class EarlySpeculation : public testing::Test, protected ThreadedBuild, protecte
     while (get_node(0).get_state().get_input_applier().is_speculating()) {
       std::this_thread::yield();
     }
-    get_node(0).handle_speculation_end(now);
+    get_node(0).handle_pool_progress(now);
   }
 
   LogicNode& get_node(std::size_t index) { return nodes[index]->logic.value(); }

@@ -4,8 +4,9 @@
 
 namespace twinrender {
 
-FeedServer::FeedServer(const LogicState& state, const TickClock& clock, MessageSender& sender, TaskPool* pool)
-    : state_(state), clock_(clock), sender_(sender), builder_(state, pool) {}
+FeedServer::FeedServer(const LogicState& state, const TickClock& clock, MessageSender& sender, TaskPool* pool,
+                       std::function<void()> report_progress)
+    : state_(state), clock_(clock), sender_(sender), builder_(state, pool, std::move(report_progress)) {}
 
 bool FeedServer::handle_request(TimePoint now, ConnectionId connection_id, const FeedRequest& request,
                                 Duration unconfirmed_clock_lead) {
@@ -97,14 +98,35 @@ void FeedServer::send_tick(TimePoint now, const TickEvents& events) {
   if (events.is_world_replaced) {
     suspend_subscriptions();
   }
-  builder_.build_updates(events, clock_.read(now), [this](std::vector<UpdateShards::Update> updates) {
-    // The smallest updates leave first, so that no edge waits for one that sees more.
-    std::ranges::sort(updates, {},
-                      [](const auto& update) { return std::pair(update.message.size(), update.connection_id); });
-    for (auto& [connection_id, message] : updates) {
-      queue_update(connection_id, std::move(message));
-    }
-  });
+  builder_.build_updates(events, clock_.read(now), std::bind_front(&FeedServer::queue_updates, this));
+  start_waiting_streams(now);
+}
+
+void FeedServer::send_built_updates(TimePoint now) {
+  if (is_building()) {
+    queue_updates(builder_.take_updates());
+    start_waiting_streams(now);
+  }
+}
+
+void FeedServer::finish_updates(TimePoint now) {
+  builder_.wait_for_updates();
+  send_built_updates(now);
+}
+
+void FeedServer::queue_updates(std::vector<UpdateShards::Update> updates) {
+  // The smallest updates leave first, so that no edge waits for one that sees more.
+  std::ranges::sort(updates, {},
+                    [](const auto& update) { return std::pair(update.message.size(), update.connection_id); });
+  for (UpdateShards::Update& update : updates) {
+    queue_update(update.connection_id, std::move(update.message));
+  }
+}
+
+void FeedServer::start_waiting_streams(TimePoint now) {
+  if (is_building()) {
+    return;
+  }
   for (auto& [connection_id, connection] : connections_) {
     try_start_stream(now, connection_id, connection);
   }
@@ -115,9 +137,7 @@ void FeedServer::set_enabled(TimePoint now, bool is_enabled) {
     return;
   }
   suspend_subscriptions();
-  for (auto& [connection_id, connection] : connections_) {
-    try_start_stream(now, connection_id, connection);
-  }
+  start_waiting_streams(now);
 }
 
 void FeedServer::suspend_subscriptions() {
@@ -128,7 +148,7 @@ void FeedServer::suspend_subscriptions() {
 
 void FeedServer::try_start_stream(TimePoint now, ConnectionId connection_id, Connection& connection) {
   if (!is_enabled_ || state_.get_tick() == 0 || connection.subscription_id == 0 || connection.is_superseded ||
-      connection.is_streaming || !connection.window.is_empty()) {
+      connection.is_streaming || !connection.window.is_empty() || is_building()) {
     return;
   }
   const Duration snapshot_interval = tick_period / static_cast<int>(get_snapshots_per_tick_max(connections_.size()));

@@ -29,8 +29,10 @@ struct FeedServerStatistics {
 /// A logic node's side of the feed: the edges' connections, their subscriptions and flow control.
 class FeedServer {
  public:
-  /// pool, if any, builds the updates.
-  FeedServer(const LogicState& state, const TickClock& clock, MessageSender& sender, TaskPool* pool = nullptr);
+  /// pool, if any, builds the updates. Its threads call report_progress, which must cause a call of
+  /// send_built_updates(). If that is empty, send_tick() waits for them.
+  FeedServer(const LogicState& state, const TickClock& clock, MessageSender& sender, TaskPool* pool = nullptr,
+             std::function<void()> report_progress = {});
 
   /// Handles everything in request except its commands. Returns false if request is malformed.
   /// A pong without a subscription omits unconfirmed_clock_lead, since an edge follows its most advanced node.
@@ -48,8 +50,13 @@ class FeedServer {
   /// Sets the position of the last entry that the state has applied.
   void set_position(TaggedPosition position) { builder_.set_position(position); }
   void handle_disconnect(ConnectionId connection_id);
-  /// Sends the entry that the state has just applied, as soon as its tick is confirmed.
+  /// Sends the entry that the state has just applied, as soon as its tick is confirmed. While is_building() is true
+  /// afterwards, the state must take no entry or snapshot, and events and its payloads must stay valid.
   void send_tick(TimePoint now, const TickEvents& events);
+  [[nodiscard]] bool is_building() const { return builder_.is_building(); }
+  void send_built_updates(TimePoint now);
+  /// Blocks until is_building() is false.
+  void finish_updates(TimePoint now);
   /// Sends the held updates up to confirmed_tick, and holds later ones. Until the first call, nothing is held. An edge
   /// with a held update up to rejected_tick gets a snapshot instead.
   void set_confirmed_tick(Tick confirmed_tick, Tick rejected_tick);
@@ -83,6 +90,8 @@ class FeedServer {
   void change_subscription(Connection& connection, SubscriptionId subscription_id);
   void try_start_stream(TimePoint now, ConnectionId connection_id, Connection& connection);
   void stop_stream(Connection& connection);
+  void start_waiting_streams(TimePoint now);
+  void queue_updates(std::vector<UpdateShards::Update> updates);
   void queue_update(ConnectionId connection_id, Bytes message);
   void send_confirmed_updates(ConnectionId connection_id, Connection& connection);
 
