@@ -8,9 +8,10 @@ constexpr std::size_t change_batch_size = 16;
 /// Sorts ids, whose first sorted_count ascend, and removes the pairs of equal ones.
 void cancel_pairs(std::vector<EntityId>& ids, std::size_t sorted_count) {
   const auto middle = ids.begin() + static_cast<std::ptrdiff_t>(sorted_count);
-  if (!std::is_sorted(middle, ids.end())) {
-    std::sort(middle, ids.end());
-  }
+  // Most games create their entities in ascending id order.
+  const auto ascent_end = std::is_sorted_until(middle, ids.end());
+  std::sort(ascent_end, ids.end());
+  std::inplace_merge(middle, ascent_end, ids.end());
   std::ranges::inplace_merge(ids, middle);
   std::size_t count = 0;
   for (const EntityId id : ids) {
