@@ -30,6 +30,7 @@ class RandomProgramGame : public MarkerGame {
   [[nodiscard]] bool is_thread_safe() const override { return true; }
 
   void apply_input(World& world, api::SessionId session_id, ByteView payload) const override {
+    ++run_count;
     std::uint64_t random = extend_hash(hash_bytes(payload), world.get_tick());
     for (std::uint64_t step_count = random % 4; step_count > 0; --step_count) {
       random = extend_hash(random, run_step(world, session_id, random));
@@ -48,6 +49,8 @@ class RandomProgramGame : public MarkerGame {
     id % 2 == 0 ? world.remove_entity(id)
                 : world.put_entity({.id = id, .position = draw_position(id + world.get_tick())});
   }
+
+  mutable std::atomic<std::uint64_t> run_count = 0;  ///< No result depends on it.
 
  private:
   [[nodiscard]] WorldPosition draw_position(std::uint64_t random) const {
@@ -171,6 +174,7 @@ struct Comparison {
   std::uint64_t input_count = 0;
   ApplyStatistics statistics;
   std::uint64_t failure_count = 0;
+  std::uint64_t respeculated_input_count = 0;  ///< A lower bound, and valid only without a Preparation.
 };
 
 /// Which entry the parallel replica gets to prepare.
@@ -243,8 +247,10 @@ Comparison compare_replicas(const Workload& workload, std::uint32_t seed, Prepar
     sequencer.retire_entry(tick);
     is_equal = describe_state(serial) == describe_state(parallel) && parts[0] == parts[1];
   }
-  return {is_equal, parallel.get_applied_input_count(), parallel.get_input_applier().get_statistics(),
-          parallel.get_rule_failures().count};
+  const ApplyStatistics& statistics = parallel.get_input_applier().get_statistics();
+  const std::uint64_t other_run_count = statistics.speculated_input_count + statistics.repeated_input_count;
+  return {is_equal, parallel.get_applied_input_count(), statistics, parallel.get_rule_failures().count,
+          parallel_game.run_count - std::min<std::uint64_t>(parallel_game.run_count, other_run_count)};
 }
 
 TEST(ParallelApply, equals_serial_apply_on_seeded_conflicting_workloads) {
@@ -256,6 +262,7 @@ TEST(ParallelApply, equals_serial_apply_on_seeded_conflicting_workloads) {
       EXPECT_EQ(result.statistics.speculated_input_count, result.input_count);
       EXPECT_GT(result.statistics.repeated_input_count, result.input_count / 20);
       EXPECT_LT(result.statistics.repeated_input_count, result.input_count * 19 / 20);
+      EXPECT_GT(result.respeculated_input_count, 0U);
       EXPECT_GT(result.failure_count, 0U);
     }
   }
@@ -324,9 +331,11 @@ TEST(ParallelApply, starts_only_for_enough_expensive_inputs_of_thread_safe_rules
   EXPECT_EQ(count_speculated_inputs(game, 5000), 0U);
 }
 
-/// Every input reads an entity that a timer changes at each tick.
+/// Every input reads an entity that a timer changes every period ticks.
 class WeatherGame final : public MarkerGame {
  public:
+  explicit WeatherGame(api::Tick period) : period_(period) {}
+
   [[nodiscard]] bool is_thread_safe() const override { return true; }
   Entity open_session(World& world, api::SessionId session_id, ByteView payload) const override {
     world.set_timer(counter_id, 0);
@@ -339,16 +348,20 @@ class WeatherGame final : public MarkerGame {
   }
   void handle_timer(World& world, EntityId id) const override {
     world.put_entity({.id = id, .position_tick = world.get_tick()});
-    world.set_timer(id, 0);
+    world.set_timer(id, world.get_tick() + period_);
   }
+
+ private:
+  api::Tick period_;
 };
 
-TEST(ParallelApply, repeats_no_input_serially_for_a_timer_whose_change_all_inputs_read) {
-  const WeatherGame game;
+/// Applies 500 joins, and then entry_count entries with a tap of each session.
+ApplyStatistics apply_weather_entries(api::Tick period, std::uint32_t entry_count) {
+  const WeatherGame game(period);
   TaskPool pool(thread_count);
   LogicState state(game.get_profile(), game);
   state.set_apply_settings({.pool = &pool, .read_clock = [] { return TimedGame::thread_time; }});
-  for (std::uint32_t sequence = 0; sequence <= 4; ++sequence) {
+  for (std::uint32_t sequence = 0; sequence <= entry_count; ++sequence) {
     std::vector<Command> commands;
     for (std::uint32_t id = 1; id <= 500; ++id) {
       commands.push_back(sequence == 0 ? Command(make_join(id, 1)) : make_tap(id, sequence));
@@ -358,8 +371,71 @@ TEST(ParallelApply, repeats_no_input_serially_for_a_timer_whose_change_all_input
     state.prepare_entry(encode_stored_message(entry, tick_entry_version));
     state.apply_entry(entry);
   }
-  EXPECT_EQ(state.get_input_applier().get_statistics().speculated_input_count, 3 * 500U);
-  EXPECT_EQ(state.get_input_applier().get_statistics().repeated_input_count, 0U);
+  return state.get_input_applier().get_statistics();
+}
+
+TEST(ParallelApply, repeats_no_input_serially_for_a_timer_whose_change_all_inputs_read) {
+  const ApplyStatistics statistics = apply_weather_entries(1, 4);
+  EXPECT_EQ(statistics.speculated_input_count, 3 * 500U);
+  EXPECT_EQ(statistics.repeated_input_count, 0U);
+}
+
+TEST(ParallelApply, runs_inputs_early_between_the_rare_changes_of_such_a_timer) {
+  // The first entry measures the rules, and the timer also runs in three later ones.
+  EXPECT_EQ(apply_weather_entries(10, 40).early_input_count, 36 * 500U);
+}
+
+/// Each input reads a counter. The first increment_count sessions' inputs also raise it.
+class CounterGame final : public MarkerGame {
+ public:
+  [[nodiscard]] bool is_thread_safe() const override { return true; }
+  void apply_input(World& world, api::SessionId session_id, ByteView payload) const override {
+    TimedGame::thread_time += 10us;
+    ++run_count;
+    const Entity* counter = world.find_entity(counter_id);
+    if (session_id <= increment_count) {
+      world.put_entity({.id = counter_id, .kind = counter != nullptr ? counter->kind + 1 : 1});
+    }
+    MarkerGame::apply_input(world, session_id, payload);
+  }
+
+  std::uint32_t increment_count = 0;
+  mutable std::atomic<std::uint64_t> run_count = 0;  ///< No result depends on it.
+};
+
+struct RepeatCounts {
+  std::uint64_t serial = 0;
+  std::uint64_t concurrent = 0;
+};
+
+/// Applies two entries with 5,000 taps, of which the first measures the rules.
+RepeatCounts apply_counter_entries(std::uint32_t increment_count) {
+  CounterGame game;
+  game.increment_count = increment_count;
+  TaskPool pool(thread_count);
+  LogicState state(game.get_profile(), game);
+  state.set_apply_settings({.pool = &pool, .read_clock = [] { return TimedGame::thread_time; }});
+  for (std::uint32_t sequence = 0; sequence <= 2; ++sequence) {
+    std::vector<Command> commands;
+    for (std::uint32_t id = 1; id <= 5000; ++id) {
+      commands.push_back(sequence == 0 ? Command(make_join(id, 1)) : make_tap(id, sequence));
+    }
+    state.apply_entry({.tick = state.get_tick() + 1, .commands = encode_commands(commands)});
+  }
+  EXPECT_EQ(state.get_entities().find_entity(counter_id)->kind, 2 * increment_count);
+  const std::uint64_t serial_count = state.get_input_applier().get_statistics().repeated_input_count;
+  return {serial_count, game.run_count - state.get_applied_input_count() - serial_count};
+}
+
+TEST(ParallelApply, repeats_inputs_on_the_threads_after_one_write_has_invalidated_all) {
+  const RepeatCounts counts = apply_counter_entries(1);
+  EXPECT_LT(counts.serial, 50U);
+  EXPECT_EQ(counts.serial + counts.concurrent, 4999U);
+}
+
+TEST(ParallelApply, respeculates_rarely_if_each_input_invalidates_all_later_ones) {
+  const RepeatCounts counts = apply_counter_entries(5000);
+  EXPECT_LT(counts.concurrent / thread_count, counts.serial);
 }
 
 TEST(ThreadCountSelector, rarely_tries_parallel_apply_while_conflicts_make_it_slower) {

@@ -7,8 +7,8 @@
 namespace twinrender {
 namespace {
 
-/// After timers have made an early speculation useless, the next one waits for this many entries.
-constexpr std::size_t late_entry_count = 60;
+/// While timers invalidate most of each early speculation, the interval until the next one doubles, up to 64 entries.
+constexpr std::size_t late_entry_exponent_max = 6;
 
 }  // namespace
 
@@ -71,10 +71,10 @@ void InputApplier::apply_inputs(const GameLogic& logic, RulesWorld world) {
 }
 
 std::size_t InputApplier::commit_early_speculation(const GameLogic& logic, RulesWorld& world) {
-  // Above this ratio, the serial repeats take longer than a new speculation.
-  if (!settings_.is_parallel_forced &&
-      parallel_applier_->estimate_invalid_ratio(world) * static_cast<double>(early_.thread_count) > 1) {
-    remaining_late_entry_count_ = late_entry_count;
+  const std::size_t useless_count =
+      settings_.is_parallel_forced ? 0 : parallel_applier_->count_useless_speculations(world);
+  if (useless_count > 0) {
+    remaining_late_entry_count_ = (std::size_t{1} << std::min(useless_count - 1, late_entry_exponent_max)) - 1;
     discard_speculation();
     return 0;
   }

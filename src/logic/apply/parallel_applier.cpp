@@ -1,5 +1,7 @@
 #include "logic/apply/parallel_applier.h"
 
+#include <numeric>
+
 #include "logic/apply/input_prefetch.h"
 
 namespace twinrender {
@@ -8,6 +10,8 @@ namespace {
 /// The last task leaves the other threads idle for about half of its time.
 constexpr std::size_t tasks_per_thread = 16;
 constexpr std::size_t sampled_task_count = 16;
+/// For waking the threads, validating all transactions on them, and waiting for the last.
+constexpr Duration respeculation_overhead = 300us;
 
 /// Returns the number of inputs at the start of inputs that belong to session_id.
 std::size_t count_session_inputs(std::span<const SessionInput> inputs, SessionId session_id) {
@@ -18,6 +22,14 @@ std::size_t count_session_inputs(std::span<const SessionInput> inputs, SessionId
 /// Returns the index after the transaction that contains the input at index.
 std::size_t find_transaction_end(std::span<const SessionInput> inputs, std::size_t index) {
   return index + count_session_inputs(inputs.subspan(index), inputs[index].session_id);
+}
+
+/// Calls visit with the index and the inputs of each transaction.
+void visit_transactions(std::span<const SessionInput> inputs, const auto& visit) {
+  for (std::size_t start = 0, end = 0, index = 0; start < inputs.size(); start = end, ++index) {
+    end = find_transaction_end(inputs, start);
+    visit(index, inputs.subspan(start, end - start));
+  }
 }
 
 bool has_same_payload(const SessionInput& first, const SessionInput& second) {
@@ -54,6 +66,9 @@ void ParallelApplier::start_speculation(const GameLogic& logic, const RulesWorld
                                         std::span<const SessionInput> inputs, const ApplySettings& settings,
                                         std::size_t thread_count, std::function<void()> handle_end) {
   start_time_ = settings.read_clock();
+  pool_ = settings.pool;
+  thread_count_ = std::min(thread_count + 1, pool_->get_thread_count());
+  input_count_ = inputs.size();
   assign_tasks(inputs, thread_count);
   const EntityStore& entities = base.get_entities();
   entities.prepare_concurrent_reads();
@@ -61,6 +76,7 @@ void ParallelApplier::start_speculation(const GameLogic& logic, const RulesWorld
     Task& task = tasks_[index];
     task.start_time = settings.read_clock();
     task.world.reset(entities, backend, tick);
+    task.run_indexes.clear();
     speculate_inputs(logic, entities, task.inputs, task.world);
     task.end_time = settings.read_clock();
   };
@@ -92,18 +108,58 @@ void ParallelApplier::record_changes(const RulesWorld& world) {
   }
 }
 
-double ParallelApplier::estimate_invalid_ratio(const RulesWorld& world) {
+std::size_t ParallelApplier::estimate_invalid_count(const RulesWorld& world, std::size_t first_task_index) {
   record_changes(world);
-  double transaction_count = 0;
-  double invalid_count = 0;
-  for (std::size_t task_index = 0; task_index < task_count_; task_index += task_count_ / sampled_task_count + 1) {
-    const SpeculativeWorld& task_world = tasks_[task_index].world;
-    for (std::size_t index = 0; index < task_world.get_transaction_count(); ++index) {
-      ++transaction_count;
-      invalid_count += task_world.are_reads_current(index, world, written_ids_) ? 0 : 1;
-    }
+  const std::size_t stride = (task_count_ - first_task_index) / sampled_task_count + 1;
+  std::size_t invalid_count = 0;
+  for (std::size_t task_index = first_task_index; task_index < task_count_; task_index += stride) {
+    const Task& task = tasks_[task_index];
+    const std::size_t weight = std::min(stride, task_count_ - task_index);
+    visit_transactions(task.inputs, [&](std::size_t index, std::span<const SessionInput> inputs) {
+      if (!task.world.are_reads_current(task.get_run_index(index), world, written_ids_)) {
+        invalid_count += weight * inputs.size();
+      }
+    });
   }
-  return invalid_count / transaction_count;
+  return invalid_count;
+}
+
+std::size_t ParallelApplier::count_useless_speculations(const RulesWorld& world) {
+  const bool is_useless = 2 * estimate_invalid_count(world, 0) > input_count_;
+  useless_speculation_count_ = is_useless ? useless_speculation_count_ + 1 : 0;
+  return useless_speculation_count_;
+}
+
+std::size_t ParallelApplier::estimate_wake_input_count() const {
+  // Preemption only lengthens a task.
+  Duration input_time = Duration::max();
+  for (std::size_t index = 0; index < task_count_; index += task_count_ / sampled_task_count + 1) {
+    const Task& task = tasks_[index];
+    input_time = std::min(input_time, (task.end_time - task.start_time) / std::ssize(task.inputs));
+  }
+  return input_time > Duration{} ? respeculation_overhead / input_time + 1 : 1;
+}
+
+void ParallelApplier::respeculate_tasks(const GameLogic& logic, const RulesWorld& world, std::size_t first_task_index) {
+  const EntityStore& entities = world.get_entities();
+  entities.prepare_concurrent_reads();
+  run_tasks(pool_, task_count_ - first_task_index, thread_count_, [&](std::size_t offset) {
+    Task& task = tasks_[first_task_index + offset];
+    const std::size_t run_count = task.world.get_transaction_count();
+    visit_transactions(task.inputs, [&](std::size_t index, std::span<const SessionInput> inputs) {
+      if (task.world.are_reads_current(task.get_run_index(index), world, written_ids_)) {
+        return;
+      }
+      if (task.run_indexes.empty()) {
+        task.run_indexes.resize(run_count);
+        std::iota(task.run_indexes.begin(), task.run_indexes.end(), 0);
+      }
+      task.run_indexes[index] = task.world.get_transaction_count();
+      speculate_inputs(logic, entities, inputs, task.world);
+    });
+  });
+  // Unlike clear(), this keeps the table's memory.
+  written_ids_.erase(written_ids_.begin(), written_ids_.end());
 }
 
 ParallelApplier::Result ParallelApplier::commit_inputs(const GameLogic& logic, RulesWorld& world,
@@ -111,7 +167,22 @@ ParallelApplier::Result ParallelApplier::commit_inputs(const GameLogic& logic, R
   loop_ = nullptr;
   record_changes(world);
   Result result{.input_count = inputs.size()};
+  // All costs count serial runs of inputs. The next commit may undo a respeculation, as when all inputs update one
+  // counter, so the serial repeats between two of them more than double.
+  const std::size_t wake_input_count = estimate_wake_input_count();
+  std::size_t repeat_interval = 0;
+  std::size_t next_check_repeat_count = 0;
   for (std::size_t index = 0; index < task_count_; ++index) {
+    if (result.repeated_input_count >= next_check_repeat_count) {
+      const std::size_t invalid_count = estimate_invalid_count(world, index);
+      const std::size_t cost = wake_input_count + invalid_count / thread_count_;
+      next_check_repeat_count = result.repeated_input_count + wake_input_count;
+      if (invalid_count > cost + wake_input_count) {
+        respeculate_tasks(logic, world, index);
+        repeat_interval = 2 * repeat_interval + cost / 2;
+        next_check_repeat_count += repeat_interval;
+      }
+    }
     // Each step loads what the next one reads, from the caches of other cores and then from memory.
     if (index + 3 < task_count_) {
       prefetch_object(tasks_[index + 3]);
@@ -134,19 +205,18 @@ ParallelApplier::Result ParallelApplier::commit_inputs(const GameLogic& logic, R
 std::size_t ParallelApplier::commit_task(const GameLogic& logic, RulesWorld& world, const Task& task,
                                          std::span<const SessionInput>& inputs) {
   std::size_t repeated_count = 0;
-  for (std::size_t start = 0, end = 0, index = 0; start < task.inputs.size(); start = end, ++index) {
-    end = find_transaction_end(task.inputs, start);
-    const std::span speculated = task.inputs.subspan(start, end - start);
+  visit_transactions(task.inputs, [&](std::size_t index, std::span<const SessionInput> speculated) {
     const std::span actual = inputs.first(count_session_inputs(inputs, speculated.front().session_id));
     inputs = inputs.subspan(actual.size());
-    if (std::ranges::equal(actual, speculated, has_same_payload) && task.world.try_commit(index, world, written_ids_)) {
+    if (std::ranges::equal(actual, speculated, has_same_payload) &&
+        task.world.try_commit(task.get_run_index(index), world, written_ids_)) {
       recorded_change_count_ = world.get_entities().get_changes().size();
     } else {
       apply_inputs_serially(logic, world, actual);
       record_changes(world);
       repeated_count += actual.size();
     }
-  }
+  });
   return repeated_count;
 }
 

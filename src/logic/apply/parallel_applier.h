@@ -10,7 +10,8 @@ namespace twinrender {
 
 /// Applies inputs with optimistic concurrency control. Consecutive inputs of one session form a transaction. All
 /// transactions first run concurrently against the unchanged stores. One thread then takes them in log order, and
-/// commits the writes of each that is still valid, or runs it again.
+/// commits the writes of each that is still valid, or runs it again. When many of the remaining ones have become
+/// invalid, the threads run those again against the stores as they are by then.
 class ParallelApplier {
  public:
   struct Result {
@@ -36,8 +37,8 @@ class ParallelApplier {
   /// Takes part in the speculation, if there is one, until it has ended.
   void finish_speculation();
   void discard_speculation();
-  /// Returns about which part of the finished transactions the changes of world since their start have made invalid.
-  [[nodiscard]] double estimate_invalid_ratio(const RulesWorld& world);
+  /// Returns for how many consecutive calls the changes of world have made most of a finished speculation invalid.
+  [[nodiscard]] std::size_t count_useless_speculations(const RulesWorld& world);
   /// Applies a prefix of inputs, which is all of them if they are among the speculated ones and in their order. The
   /// speculation must have finished, and world may have changed since within the same tick.
   Result commit_inputs(const GameLogic& logic, RulesWorld& world, std::span<const SessionInput> inputs);
@@ -49,11 +50,23 @@ class ParallelApplier {
     SpeculativeWorld world;
     TimePoint start_time;
     TimePoint end_time;
+    /// For each transaction, the index in world of its last run. It is empty while each has run once.
+    std::vector<std::size_t> run_indexes;
+
+    [[nodiscard]] std::size_t get_run_index(std::size_t index) const {
+      return run_indexes.empty() ? index : run_indexes[index];
+    }
   };
 
   void assign_tasks(std::span<const SessionInput> inputs, std::size_t thread_count);
   /// Adds the entities that world has changed since the last call, or since the speculation's start.
   void record_changes(const RulesWorld& world);
+  /// Returns about how many inputs the changes of world have made invalid, from the task of first_task_index on.
+  [[nodiscard]] std::size_t estimate_invalid_count(const RulesWorld& world, std::size_t first_task_index);
+  /// Returns the number of inputs whose rules take about as long as waking the threads. It is at least 1.
+  [[nodiscard]] std::size_t estimate_wake_input_count() const;
+  /// Runs the invalid transactions from the task of first_task_index on again, on the threads.
+  void respeculate_tasks(const GameLogic& logic, const RulesWorld& world, std::size_t first_task_index);
   /// Applies the first of inputs that belong to the task's transactions, and removes them. Returns the number of those
   /// that it has run again.
   std::size_t commit_task(const GameLogic& logic, RulesWorld& world, const Task& task,
@@ -63,6 +76,10 @@ class ParallelApplier {
   std::deque<Task> tasks_;
   std::size_t task_count_ = 0;
   std::shared_ptr<TaskLoop> loop_;
+  TaskPool* pool_ = nullptr;
+  std::size_t thread_count_ = 0;
+  std::size_t input_count_ = 0;
+  std::size_t useless_speculation_count_ = 0;
   TimePoint start_time_;
   WrittenIds written_ids_;
   std::size_t recorded_change_count_ = 0;

@@ -45,7 +45,6 @@ std::vector<NearbyEntity> EntityStore::find_nearest_at_tick_start(const NearestQ
 
 void EntityStore::prepare_concurrent_reads() const {
   current_index_.apply_moves(*this);
-  tick_start_index_.prepare_concurrent_queries(*this);
 }
 
 void EntityStore::discard_moves(TaskPool* pool) {

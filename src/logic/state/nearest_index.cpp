@@ -1,5 +1,6 @@
 #include "logic/state/nearest_index.h"
 
+#include <atomic>
 #include <cmath>
 #include <numbers>
 
@@ -133,8 +134,12 @@ std::span<const NearbyEntity> NearestIndex::load_cell(const EntityStore& store, 
 
 void NearestIndex::record_later_moves(const EntityStore& store) {
   const std::span<const EntityMove> moves = store.get_moves();
-  for (; recorded_move_count_ < moves.size(); ++recorded_move_count_) {
-    const EntityMove& move = moves[recorded_move_count_];
+  const std::atomic_ref recorded_count(recorded_move_count_);
+  if (recorded_count == moves.size()) {
+    return;
+  }
+  const std::scoped_lock lock(*loaded_cells_mutex_);
+  for (const EntityMove& move : moves.subspan(recorded_count)) {
     if (later_moved_ids_.insert(move.has_next ? move.next.id : move.previous.id).second && move.has_previous) {
       later_moved_entities_[move.previous_key].push_back(move.previous);
     }
@@ -145,6 +150,7 @@ void NearestIndex::record_later_moves(const EntityStore& store) {
       later_emptied_keys_.push_back(move.previous_key);
     }
   }
+  recorded_count = moves.size();
 }
 
 void NearestIndex::merge_loaded_cells() {
