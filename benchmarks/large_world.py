@@ -32,6 +32,7 @@ TIMEOUT_S = 600
 PLAYERS_PER_LOAD = 40_000
 PLAYERS_PER_SERVER = 56
 ADDED_NODE_PORT = 16_000
+CORE_NAMES = {f"cpu{core}" for core in os.sched_getaffinity(0)}
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 Histogram = dict[float, int]
@@ -122,9 +123,8 @@ class LargeWorld:
                 for pid in path.read_text().split()]
 
     def take_sample(self) -> Sample:
-        core_names = {f"cpu{core}" for core in os.sched_getaffinity(0)}
         rows = [list(map(int, line.split()[1:9])) for line in Path("/proc/stat").read_text().splitlines()
-                if line.split()[0] in core_names]
+                if line.split()[0] in CORE_NAMES]
         metrics = {node_id: self.wait_until(lambda: self.request_text(node_id, "/metrics"))
                    for node_id in self.node_ids}
         return Sample(time.monotonic(), sum(row[7] for row in rows), sum(sum(row) for row in rows),
