@@ -6,6 +6,7 @@
 #include <array>
 
 #include "protocol/errors.h"
+#include "protocol/vector_state.h"
 
 namespace twinrender {
 namespace {
@@ -29,6 +30,7 @@ struct MatrixProduct {
     }
     ec_encode_data(shard_size, input_shards.size(), output_shards.size(), tables.data(), input_shards.data(),
                    output_shards.data());
+    clear_upper_vector_state();
   }
 
   Bytes matrix;  ///< Row-major, with one row per output shard.

@@ -3,6 +3,7 @@
 #include <isa-l/crc64.h>
 
 #include "logic/consensus/membership.h"
+#include "protocol/vector_state.h"
 #include "protocol/wire.h"
 #include "world/state_hash.h"
 
@@ -21,6 +22,7 @@ ChainLink extend_chain(LogPosition previous_position, ChainLink previous_link, c
   }
   const std::uint64_t checksum =
       crc64_ecma_refl(static_cast<std::uint64_t>(entry.kind), entry.data.data(), entry.data.size());
+  clear_upper_vector_state();
   return {std::max<EntryHash>(extend_hash(previous_link.hash, checksum), 1), previous_link.leader_id};
 }
 

@@ -8,6 +8,7 @@
 #include <array>
 #include <charconv>
 
+#include "protocol/vector_state.h"
 #include "protocol/wire.h"
 
 namespace twinrender {
@@ -31,7 +32,9 @@ static_assert(sizeof(RecordHeader) == 12 && sizeof(RecordHeader) <= append_paddi
 
 /// The salt invalidates the records that a reused file holds from its earlier segment.
 std::uint32_t compute_checksum(SegmentNumber salt, ByteView body) {
-  return crc32_gzip_refl(static_cast<std::uint32_t>(salt), body.data(), body.size());
+  const std::uint32_t checksum = crc32_gzip_refl(static_cast<std::uint32_t>(salt), body.data(), body.size());
+  clear_upper_vector_state();
+  return checksum;
 }
 
 Bytes start_record(const auto& payload, std::size_t data_size, std::uint8_t version = current_version) {
