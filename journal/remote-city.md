@@ -85,3 +85,5 @@ Next: evacuate a server whose frames are late at its clients for seconds, whatev
 
 3. Where does the time go in the city of 40,000 with every frame remote: in which stage, on which machines, and why on those? It needs about 280 cores for
    edges and players, and 22 Gbit/s at about 240 Mbit/s per machine, so 256 machines of six cores. These runs measure the system. They do not replace the three passing runs of the crowd.
+4. Players now leave a server with many short stalls, and each such move is a handover that can freeze. On hosts that really lose CPU time, does that lower the missed refreshes, and what
+   does it do to the freeze? The crowd on 42 machines of eight cores answers it, alternating with the earlier build.
