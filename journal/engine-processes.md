@@ -93,10 +93,26 @@ A `SIGTERM` to the edge alone, as with `KillMode=mixed`, then drained all eight 
 | 3cf7ff5 | 80 to 84 | 0 | 9, 4, 2, 4, 3, 3 | 12, 5, 3, 11, 4, 5 |
 | 43beb6e | 64 | Not printed | 2, 2, 2, 1, 2, 1 | 3, 2, 2, 2, 5, 1 |
 
-**The goal of a p99 freeze of 0 is missed.** Of the 12 gaps at 43beb6e, nine were on the source, 8 to 13 ticks before the switch, which is when the overlap starts. Each concerns one player.
-The next frame arrives 7 to 20 ms late, and in three cases the previous frame had an old pose, so its request was late or lost. The cause is not traced. Two guesses found no support:
+**These runs missed the goal of a p99 freeze of 0.** Of the 12 gaps at 43beb6e, nine were on the source, 8 to 13 ticks before the switch, which is when the overlap starts. Each concerns one player.
+The next frame arrives 7 to 20 ms late, and in three cases the previous frame had an old pose, so its request was late or lost. Two guesses found no support at first:
 
 - Godot compiles a shader for its first mask. Its first masked frames took 2 to 3 ms of CPU time at the median, and over 10 ms in 2 of about 55, at 35% stolen time.
 - Two images stall the bridge's TCP connection for a delayed acknowledgement. A model of that exchange had no stall at the first pair.
 
-Untested: the link's ordinary loss of 0.1% hits about that many overlaps, whose margin the mask's rendering has just reduced.
+## The freezes at the overlap
+
+The second guess was right, and its model was misleading. A bridge that logged each request's duration beside Godot's CPU and run-queue times showed
+requests of 30 to 55 ms in which neither process ran or waited for a core. Nearly all had a mask, at any frame of the overlap. The bridge now sets
+`TCP_QUICKACK` before it receives the images. Each row is one run of the benchmark's scenario on eight cores, at e6bce1f with that logging bridge:
+
+| Bridge | Stolen CPU | Frozen handovers | Such requests among those with a mask |
+| --- | --- | --- | --- |
+| Before | 13.9% | 2 of 160 | Run-queue times not recorded |
+| Before | 2.7% | 5 of 160 | 2 of 15,948 |
+| Before | 3.7% | 2 of 64 | 8 of 3,720, and none of those without a mask |
+| **`TCP_QUICKACK`** | 0.7% | **0 of 160** | 0 of 17,212 |
+| Each process draws one of both | 1.4% | 2 of 160 | 5 of 5,505 without the option, and 0 of 10,243 with it |
+
+The last row separates the option from the stolen time. Why Godot's socket waits for the acknowledgement is not known: it has `TCP_NODELAY`. A model in Python
+stalled alike only without that option, and then not with `TCP_QUICKACK`. BBR's small window while it probes the round trip was a wrong guess. The pose age p99
+was 36 ms in the run without stalls, and 136 ms in the others. No test reproduces the stall. Stolen time still freezes handovers.

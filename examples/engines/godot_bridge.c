@@ -86,6 +86,9 @@ static void relay_request(int connection, twinrender_frame_format format, const 
   send_bytes(connection, request->avatar, sizeof *request->avatar, request->entity_count > 0 ? MSG_MORE : 0);
   send_bytes(connection, request->entities, request->entity_count * sizeof *request->entities, 0);
 
+  // Linux delays the acknowledgements on a connection that has just sent. A frame with a mask would now and then wait
+  // about 40 ms for one.
+  setsockopt(connection, IPPROTO_TCP, TCP_QUICKACK, &(int){1}, sizeof(int));
   const size_t pixel_count = (size_t)format.width * format.height;
   receive_bytes(connection, image, pixel_count * rgba_pixel_size);
   twinrender_convert_rgba(format, image, (ptrdiff_t)format.width * rgba_pixel_size, request->frame);
