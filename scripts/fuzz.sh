@@ -22,7 +22,7 @@ run_target() {
 }
 export -f run_target
 
-install_dependencies scripts/packages.txt scripts/test-packages.txt <(printf '%s\n' clang-19 libclang-rt-19-dev)
+install_dependencies scripts/packages.txt scripts/test-packages.txt <(printf '%s\n' libclang-rt-19-dev llvm-19)
 cmake --preset fuzz --log-level=WARNING
 cmake --build build/fuzz --parallel "$job_count" --target twinrender_fuzzer
 
