@@ -1,5 +1,7 @@
 #include "client/transport/decode_queue.h"
 
+#include <atomic>
+
 #include "protocol/overloaded.h"
 
 namespace twinrender {
@@ -113,6 +115,8 @@ std::shared_ptr<DecodedFrame> DecodeQueue::take_spare_frame() {
     if (shared_frame.use_count() != 1) {
       shared_frame = std::make_shared<DecodedFrame>();
     }
+    // use_count() is a relaxed load, and the last reader may have been a client that has moved to another thread.
+    std::atomic_thread_fence(std::memory_order_acquire);
     return shared_frame;
   }
   // References are only dropped under the lock, so the count is exact.
