@@ -241,15 +241,16 @@ class EdgeDaemon {
     log_.log_event("drain_started", {{"sessions_per_s", sessions_per_s}, {"will_exit", stop_deadline_.has_value()}});
   }
 
-  /// Cancelling the drain of a SIGTERM also cancels the exit.
-  void cancel_drain() {
+  /// Cancelling the drain of a SIGTERM also cancels the exit. Returns false if that drain has ended.
+  [[nodiscard]] bool try_cancel_drain() {
     if (deregistration_deadline_) {
-      throw InputError("the drain has ended, and the edge exits");
+      return false;
     }
     node_.cancel_drain();
     stop_deadline_.reset();
     signals_.cancel_exit();
     log_.log_event("drain_cancelled");
+    return true;
   }
 
   void set_token_keys(std::vector<TokenKey> keys) {
@@ -330,7 +331,9 @@ class EdgeDaemon {
       call_on_event_loop(local_node_, [this, rate] { start_drain(rate); });
     };
     routes.commands[admin_paths::cancel_drain] = [this](const json&) {
-      call_on_event_loop(local_node_, [this] { cancel_drain(); });
+      if (!call_on_event_loop(local_node_, [this] { return try_cancel_drain(); })) {
+        throw InputError("the drain has ended, and the edge exits");
+      }
     };
     routes.commands[admin_paths::migrations] = [this](const json& body) {
       const bool is_paused = parse_flag(body, "is_paused");

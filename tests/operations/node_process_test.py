@@ -78,6 +78,16 @@ class NodeProcessTest(ProcessFixture):
         wait_until(try_terminate)
         self.assertEqual(logic.returncode, 0)
 
+    def test_a_late_cancellation_of_a_drain_does_not_fail_the_edge(self) -> None:
+        self.start_cluster([1])
+        # Without a quorum, the edge waits for its deregistration until the timeout.
+        self.kill_processes(1)
+        edge = self.processes["a"]
+        edge.terminate()
+        wait_until(lambda: '"drain_started"' in self.get_log_path("a").read_text())
+        self.run_command("drain", "a", "--cancel", expected_statuses=(1, 2))
+        self.assertEqual(edge.wait(TIMEOUT_S), 0)
+
     def test_a_removed_edge_is_not_ready(self) -> None:
         self.site_ids = ["a", "b"]
         self.start_cluster([1])
