@@ -22,11 +22,18 @@ class StatusPoller {
   void start_query(const std::string& node_key, std::function<Status()> query) {
     Node& node = nodes_[node_key];
     node.is_used = true;
-    if (node.pending_status.valid()) {
+    if (node.pending_reply.valid()) {
       return;
     }
-    std::packaged_task<Status()> task(std::move(query));
-    node.pending_status = task.get_future();
+    // The error crosses threads as text, since ThreadSanitizer cannot see libstdc++'s references to an exception.
+    std::packaged_task<NodeReply<Status>()> task([query = std::move(query)]() -> NodeReply<Status> {
+      try {
+        return {.status = query()};
+      } catch (const std::runtime_error& error) {
+        return {.error = error.what()};
+      }
+    });
+    node.pending_reply = task.get_future();
     asio::post(node.has_failed ? failed_node_threads_ : other_node_threads_, [task = std::move(task)]() mutable {
       const TimePoint end_time = std::chrono::steady_clock::now() + query_interval_min;
       task();
@@ -37,12 +44,8 @@ class StatusPoller {
   /// Returns the reply of the node's last query that ends by deadline. It is valid until the next call for that node.
   [[nodiscard]] const NodeReply<Status>& get_reply(const std::string& node_key, TimePoint deadline) {
     Node& node = nodes_.at(node_key);
-    if (node.pending_status.valid() && node.pending_status.wait_until(deadline) == std::future_status::ready) {
-      try {
-        node.reply = {.status = node.pending_status.get()};
-      } catch (const std::runtime_error& error) {
-        node.reply = {.error = error.what()};
-      }
+    if (node.pending_reply.valid() && node.pending_reply.wait_until(deadline) == std::future_status::ready) {
+      node.reply = node.pending_reply.get();
       node.has_failed = !node.reply.status;
     }
     return node.reply;
@@ -58,7 +61,7 @@ class StatusPoller {
 
  private:
   struct Node {
-    std::future<Status> pending_status;
+    std::future<NodeReply<Status>> pending_reply;
     NodeReply<Status> reply{.error = "no reply yet"};
     bool has_failed = false;
     bool is_used = false;
