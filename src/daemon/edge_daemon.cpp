@@ -218,14 +218,14 @@ class EdgeDaemon {
   /// An edge that was starting, paused or cut off may have missed a key command.
   void reload_keys_after_downtime(TimePoint now) {
     if (node_.get_statistics().is_ready && std::exchange(ready_time_, now) < now - key_reload_downtime_min) {
-      post_key_reload(log_, [this] { reload_keys(); });
+      post_key_reload(key_reload_tasks_, log_, [this] { reload_keys(); });
     }
   }
 
   void wait_for_signal() {
     signals_.async_wait([this](std::error_code, int signal_number) {
       if (signal_number == SIGHUP) {
-        post_key_reload(log_, [this] { reload_keys(); });
+        post_key_reload(key_reload_tasks_, log_, [this] { reload_keys(); });
       } else if (stop_deadline_) {
         stop_source_.request_stop();
       } else {
@@ -296,7 +296,7 @@ class EdgeDaemon {
     return status;
   }
 
-  // The remaining functions run on the threads of the log and the admin server.
+  // The remaining functions run on the threads of key_reload_tasks_ and the admin server.
 
   void reload_keys() {
     const std::scoped_lock lock(key_reload_mutex_);
@@ -351,13 +351,13 @@ class EdgeDaemon {
   std::string stream_format_;
   EdgeRecorder recorder_;
   HostMonitor host_monitor_;
-  // The tasks of log_ use the next three members until its destructor returns.
   std::mutex key_reload_mutex_;  ///< Keeps a concurrent reload from installing an older file last.
   LocalNode local_node_;
   std::optional<GatewayThread> gateway_;
   EventLog log_;
   NodeHooks hooks_;
   NodeSignals signals_;
+  TaskQueue key_reload_tasks_;
   TaskQueue report_tasks_;
   TaskQueue load_log_tasks_;  ///< Separate, so that a blocked disk does not stop the metrics.
   std::deque<WorkerLoop> workers_;

@@ -56,7 +56,6 @@ struct EventLog::Writer {
 EventLog::EventLog(nlohmann::json node_fields) : writer_(std::make_unique<Writer>(std::move(node_fields))) {}
 
 EventLog::~EventLog() {
-  tasks_.reset();
   if (!writer_->lines.wait_for_tasks(flush_timeout)) {
     // A blocked write cannot be cancelled, so the writer and its thread remain until the process exits.
     std::ignore = writer_.release();

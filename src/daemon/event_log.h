@@ -15,19 +15,16 @@ class EventLog {
  public:
   /// node_fields is an object whose keys every line has.
   explicit EventLog(nlohmann::json node_fields);
-  /// Waits for the tasks, and then up to 1 s for the queued lines.
+  /// Waits up to 1 s for the queued lines.
   ~EventLog();
 
   /// If too many lines wait, it drops this one and logs the number later.
   void log_event(const char* event, nlohmann::json fields = nlohmann::json::object());
-  /// Runs task, whose only report is what it logs, on a second thread.
-  void post_task(std::function<void()> task) { tasks_->post_task(std::move(task)); }
 
  private:
   struct Writer;
 
   std::unique_ptr<Writer> writer_;
-  std::unique_ptr<TaskQueue> tasks_ = std::make_unique<TaskQueue>();
 };
 
 }  // namespace twinrender

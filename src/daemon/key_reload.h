@@ -3,6 +3,7 @@
 #include "daemon/event_log.h"
 #include "daemon/event_loop_call.h"
 #include "daemon/keys.h"
+#include "daemon/task_queue.h"
 
 namespace twinrender {
 
@@ -19,9 +20,10 @@ inline void reload_certificates(LocalNode& node, const std::filesystem::path& ke
   log.log_event("certificates_reloaded", {{"expiry_unix_s", expiry_unix_s}});
 }
 
-/// Runs reload_keys as a task of log, and logs a failure. The node then keeps the keys that it has.
-inline void post_key_reload(EventLog& log, std::function<void()> reload_keys) {
-  log.post_task([&log, reload_keys = std::move(reload_keys)] {
+/// Runs reload_keys in tasks, and logs a failure. The node then keeps the keys that it has. tasks must be destroyed
+/// before log and everything that reload_keys uses.
+inline void post_key_reload(TaskQueue& tasks, EventLog& log, std::function<void()> reload_keys) {
+  tasks.post_task([&log, reload_keys = std::move(reload_keys)] {
     try {
       reload_keys();
     } catch (const std::runtime_error& error) {
