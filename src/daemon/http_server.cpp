@@ -32,7 +32,7 @@ constexpr int unsent_size_max = 256 * 1024;
 /// Gives the library the bytes that are already received, and then those of the socket.
 class RequestStream final : public httplib::Stream {
  public:
-  /// Every wait fails once stop_descriptor is readable.
+  /// Once stop_descriptor is readable, every read of the socket fails, and so does a write that would wait.
   RequestStream(HttpConnection& connection, int stop_descriptor)
       : connection_(connection),
         descriptor_(connection.socket.native_handle()),
@@ -88,7 +88,8 @@ class RequestStream final : public httplib::Stream {
 
   [[nodiscard]] bool wait_for_event(std::int16_t event, Duration timeout) const {
     std::array<pollfd, 2> requests{{{.fd = descriptor_, .events = event}, {.fd = stop_descriptor_, .events = POLLIN}}};
-    return TEMP_FAILURE_RETRY(poll(requests.data(), requests.size(), timeout / 1ms)) > 0 && requests[1].revents == 0;
+    TEMP_FAILURE_RETRY(poll(requests.data(), requests.size(), timeout / 1ms));
+    return requests[0].revents != 0 && (event == POLLOUT || requests[1].revents == 0);
   }
 
   HttpConnection& connection_;

@@ -216,6 +216,24 @@ TEST_F(AdminApiTest, a_download_does_not_delay_the_servers_end) {
   EXPECT_LT(received_size + read_until_closed(socket).size(), reply_size);
 }
 
+TEST_F(AdminApiTest, a_request_that_ends_the_server_gets_its_reply) {
+  std::promise<void> handler_start;
+  const auto handle_request = [&](const httplib::Request&, httplib::Response& response) {
+    handler_start.set_value();
+    std::this_thread::sleep_for(200ms);
+    set_reply(response, 200, "finished");
+  };
+  asio::ip::tcp::socket socket(io_context);
+  {
+    const HttpServer ending_server({"address", resolve_address("127.0.0.1:0"), 1, "secret"},
+                                   [&](httplib::Server& routes) { routes.Get("/", handle_request); });
+    socket.connect({asio::ip::address_v4::loopback(), static_cast<std::uint16_t>(ending_server.get_port())});
+    asio::write(socket, asio::buffer(std::string_view("GET / HTTP/1.1\r\nAuthorization: Bearer secret\r\n\r\n")));
+    handler_start.get_future().wait();
+  }
+  EXPECT_THAT(read_until_closed(socket), HasSubstr("finished"));
+}
+
 TEST_F(AdminApiTest, probes_and_metrics_need_no_secret) {
   EXPECT_EQ(make_client("").get_metrics(), "metrics");
   EXPECT_TRUE(make_client("").is_ready());
