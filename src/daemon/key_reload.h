@@ -11,11 +11,12 @@ namespace twinrender {
 inline void reload_certificates(LocalNode& node, const std::filesystem::path& keys_directory, std::string_view role,
                                 EventLog& log) {
   const TlsFiles files = get_tls_files(keys_directory, role);
-  const std::int64_t expiry_unix_s = TlsContext(files).get_expiry_unix_s();
+  const auto context = std::make_shared<TlsContext>(files);
   // Unchanged certificates pass even if they have expired, so that they do not block the rotation of a token key.
-  const bool is_unchanged = call_on_event_loop(node, [&node] { return node.tls.get_expiry_unix_s(); }) == expiry_unix_s;
-  const auto context = std::make_shared<TlsContext>(
-      files, is_unchanged ? TlsContext::ValidityPeriod::ignored : TlsContext::ValidityPeriod::checked);
+  if (call_on_event_loop(node, [&node] { return node.tls.get_expiry_unix_s(); }) != context->get_expiry_unix_s()) {
+    *context = TlsContext(files, TlsContext::ValidityPeriod::checked);
+  }
+  const std::int64_t expiry_unix_s = context->get_expiry_unix_s();
   call_on_event_loop(node, [&node, context] { node.tls = std::move(*context); });
   log.log_event("certificates_reloaded", {{"expiry_unix_s", expiry_unix_s}});
 }
