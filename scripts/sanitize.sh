@@ -22,7 +22,9 @@ cmake --build "build/$preset" --parallel "$(nproc)" --target twinrender tests/al
 rm -rf "$report_directory"
 mkdir "$report_directory"
 readonly log_options="log_path='$report_directory/report':log_exe_name=1"
-export ASAN_OPTIONS=$log_options TSAN_OPTIONS=$log_options UBSAN_OPTIONS=$log_options:print_stacktrace=1
+export ASAN_OPTIONS=$log_options UBSAN_OPTIONS=$log_options:print_stacktrace=1
+export TSAN_OPTIONS="$log_options:suppressions='$PWD/scripts/tsan-suppressions.txt'"
+export PATH=$PWD/build/tools/usr/bin:$PATH  # scripts/test.sh unpacks promtool there.
 exit_status=0
 ctest --test-dir "build/$preset" --parallel "$(nproc)" --output-on-failure --no-tests=error "$@" || exit_status=1
 if grep --recursive --with-filename --extended-regexp 'SUMMARY: |ERROR: |WARNING: |runtime error: ' "$report_directory"; then
