@@ -3,14 +3,25 @@
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
 
-#include "logic/apply/wake_affinity.h"
-
 namespace twinrender {
 namespace {
 
 /// Waking a thread takes a system call, and in a virtual machine it may then take milliseconds to start. So the threads
 /// wake each other as a shallow tree.
 constexpr std::size_t child_count = 8;
+
+/// The threads are numbered from 1.
+void wake_children(asio::thread_pool& pool, const std::shared_ptr<TaskLoop>& loop, std::size_t parent_number,
+                   std::size_t thread_count) {
+  for (std::size_t number = child_count * parent_number + 1; number <= child_count * (parent_number + 1); ++number) {
+    if (number <= thread_count && loop->has_unclaimed_task()) {
+      asio::post(pool, [&pool, loop, number, thread_count] {
+        wake_children(pool, loop, number, thread_count);
+        loop->run_tasks();
+      });
+    }
+  }
+}
 
 }  // namespace
 
@@ -45,28 +56,8 @@ void TaskLoop::finish_tasks() {
   end_.wait();
 }
 
-struct TaskPool::Threads {
-  explicit Threads(std::size_t thread_count) : pool(thread_count) {}
-
-  /// The threads are numbered from 1.
-  void wake_children(const std::shared_ptr<TaskLoop>& loop, std::size_t parent_number, std::size_t thread_count) {
-    for (std::size_t number = child_count * parent_number + 1; number <= child_count * (parent_number + 1); ++number) {
-      if (number <= thread_count && loop->has_unclaimed_task()) {
-        asio::post(pool, [this, loop, number, thread_count] { run_loop(loop, number, thread_count); });
-      }
-    }
-  }
-
-  void run_loop(const std::shared_ptr<TaskLoop>& loop, std::size_t number, std::size_t thread_count) {
-    thread_local int sleep_cpu = WakeAffinity::no_cpu;
-    wake_children(loop, number, thread_count);
-    WakeAffinity::unbind_thread();
-    loop->run_tasks();
-    sleep_cpu = wake_affinity.bind_thread(sleep_cpu);
-  }
-
-  WakeAffinity wake_affinity;
-  asio::thread_pool pool;  ///< Last, so that its threads end first.
+struct TaskPool::Threads : asio::thread_pool {
+  using thread_pool::thread_pool;
 };
 
 TaskPool::TaskPool(std::size_t thread_count, const std::function<void()>& initialize_thread)
@@ -77,7 +68,7 @@ TaskPool::TaskPool(std::size_t thread_count, const std::function<void()>& initia
   // No thread takes a second call, since each waits for all others.
   const auto arrivals = std::make_shared<std::latch>(thread_count + 1);
   for (std::size_t index = 0; index < thread_count; ++index) {
-    asio::post(threads_->pool, [arrivals, &initialize_thread] {
+    asio::post(*threads_, [arrivals, &initialize_thread] {
       initialize_thread();
       arrivals->arrive_and_wait();
     });
@@ -88,8 +79,7 @@ TaskPool::TaskPool(std::size_t thread_count, const std::function<void()>& initia
 TaskPool::~TaskPool() = default;
 
 void TaskPool::start_loop(const std::shared_ptr<TaskLoop>& loop, std::size_t thread_count) {
-  threads_->wake_affinity.record_caller_cpu();
-  threads_->wake_children(loop, 0, std::min(thread_count, thread_count_));
+  wake_children(*threads_, loop, 0, std::min(thread_count, thread_count_));
 }
 
 void run_tasks(TaskPool* pool, std::size_t task_count, std::size_t thread_count,
