@@ -20,7 +20,7 @@ serial apply in a tick of 16.7.
 - The speculation is a cache. A transaction is a function of the state, the tick, a session and its payloads, and it commits only if the accepted inputs have the same bytes. So a replaced entry, a refused input
   or a wrong guess costs time, and needs no protocol.
 - Timers now run after the speculation, and count as earlier writes. A timer that changes what all inputs read, such as the weather, would make all of them repeat serially. A sample of 16 tasks detects that,
-  and the node then speculates after the timers for 60 entries.
+  and the node then speculates after the timers for 60 entries. That pause [now starts at 0 and doubles](logic-tier-profile.md#changes).
 - Rules can see an entity whose timer is due. [The manual](../docs/rules.md#thread-safe-rules) states that.
 - A long entry no longer blocks Raft, so inputs may take 95% of a tick instead of 80%. A slow follower now acknowledges in time, so the leader also watches how far the voters' hashes trail its own.
 - A replay of over 64 entries speculates only after the timers, since a turn of the event loop per entry can cost more than the entry.

@@ -78,7 +78,24 @@ periodic snapshot on every node was not run.
 The feed has since [changed](crowd-feed.md#following-the-changes-only-on-several-threads), and the verdict now includes the joins, with one apply thread per node. No quiet run shows whether learners meet the limit. One run with
 all seven nodes and the drivers on eight cores, at 17 to 36% stolen time, failed every phase, with 10 elections and events of up to 2 s on learners that applied a backlog. A tick's joins still load their cells at once.
 
-The restore of 20 million averaged about 6 MB/s, because late commits kept halving its parts. They now shrink by a quarter, which was not measured at that size.
+The restore of 20 million averaged about 6 MB/s, because late commits kept halving its parts. They now shrink by a quarter.
+
+One run of 09c43c4c on 32 quiet EPYC cores had the script's defaults: 40,000 players, three voters and three learners of one thread each. It had no stolen time, election or skipped tick, and a node needed 2.1 to 2.8 GB.
+The events' CPU times are the upper bounds of histogram buckets.
+
+| Phase | Duration | Longest event on a voter | On a learner |
+| --- | --- | --- | --- |
+| Growth to 10 million, without players | 34.5 s | 16 ms | 16 ms |
+| All players join within 2 s | | 4 ms | **66 ms**, with 22 events over 16 ms |
+| Until every node has written a snapshot, at 155,000 inputs per second | 52 s | 8 ms | 16 ms |
+| Backup of 689 MB, under that load | 17.5 s | 8 ms | 16 ms |
+| An empty voter catches up, under that load | 19.3 s | 12 ms | 16 ms |
+
+The script fails for the joins alone. An edge needs a session's cells in the update of its join, so a node cannot spread that work over ticks. The leader would have to pace the joins by the density of the world, which was not built.
+
+One run of e6bce1fe had 20 million entities, 400 players and three voters, on a machine with a load average of 130 to 190. The backup of 1.36 GB took 33 s, with no event over 8 ms. Its restore took 176 s, including the saving of the
+replaced world, with one event of 16 to 24 ms and 47 skipped ticks. Neither had an election. The growth had **five, and 531 events over 16 ms**, of up to 500 ms, probably because starved nodes applied several entries at once. The nodes needed 8.1 to 9.7 GB each,
+and 11 GB of disk together.
 
 ## What remains in proportion to the world
 

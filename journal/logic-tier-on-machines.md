@@ -44,7 +44,7 @@ On 32 cores with at most 0.4% stolen time, with the drivers beside the nodes. Ea
 
 The largest load that has held is the first, which has no added entities. It misses its own limit of 25 ms by 1 to 2%, after 26.6 ms before. Its inputs would take 4 ms on nine threads that start at once, so waking them is the
 likely remainder. In `city` the time limit deferred inputs, while the size limit was free. In `festival` the node used 4 to 6 cores, and its event loop skipped ticks, which held the size limit at 64 to 86 KiB. That loop sequences, commits the writes, writes
-snapshots, waits for the feed and encodes subscriptions, of which 43 were missing at the end of the last run. We have no profile of these runs. In process, at the target's load, sequencing takes 7 ms and the serial part of apply 7 ms, so one event loop
+snapshots, waits for the feed and encodes subscriptions, of which 43 were missing at the end of the last run. A [later profile](logic-tier-profile.md) has the stages of these cases. In process, at the target's load, sequencing takes 7 ms and the serial part of apply 7 ms, so one event loop
 cannot reach 250,000 players without dividing both.
 
 Each of the 250 edges serves eight sites, since the sockets of 5,000 take about 22 cores on both sides together. The warm-up of `festival` was only 8 s.

@@ -78,6 +78,7 @@ class ConcurrentFeed : public testing::Test, protected BlockablePool, protected 
   }
 
   void finish_build(Tick tick) {
+    ASSERT_GT(get_node(1).get_state().get_tick(), tick + 1) << "no committed entry waits for the build";
     unblock_pool();
     while (get_node(0).get_state().get_tick() == tick) {
       get_node(0).handle_pool_progress(now);
