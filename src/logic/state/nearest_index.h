@@ -52,9 +52,8 @@ class NearestIndex {
   void apply_moves(const EntityStore& store, TaskPool* pool = nullptr);
   /// Applies the store's moves, which the store then discards.
   void finish_moves(const EntityStore& store, TaskPool* pool);
-  /// Makes find_nearest() thread-safe until the store changes.
-  void prepare_concurrent_queries(const EntityStore& store) { record_later_moves(store); }
-  /// Replaces result with that of World::find_nearest(). Returns the number of entities that it has examined.
+  /// Replaces result with that of World::find_nearest(). Returns the number of entities that it has examined. It
+  /// is thread-safe while the store does not change.
   std::size_t find_nearest(const EntityStore& store, const NearestQuery& query, std::vector<NearbyEntity>& result);
 
  private:
@@ -82,6 +81,7 @@ class NearestIndex {
   [[nodiscard]] bool try_edit_cell(const Grid& grid, const CellEdit& edit, SortedCell& cell) const;
   /// As find_nearest(), for a valid query.
   std::size_t search_rings(const EntityStore& store, const NearestQuery& query, std::vector<NearbyEntity>& result);
+  /// Concurrent calls wait for the first.
   void record_later_moves(const EntityStore& store);
   /// The result is valid until the next apply_moves() or finish_moves().
   [[nodiscard]] std::span<const NearbyEntity> load_cell(const EntityStore& store, CellKey key);
