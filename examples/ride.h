@@ -80,7 +80,11 @@ static inline bool continue_ride(struct Ride* ride, int64_t display_time_ns, con
   if (ride->refresh_count++ % (refresh_rate_hz / 2) == 0 && !ride->has_handed_over) {
     const uint8_t tap = 1;
     set_position(ride, time_s);
-    check_result(twinrender_client_send_input(ride->client, &tap, sizeof tap, &ride->sent_sequence));
+    const twinrender_result result = twinrender_client_send_input(ride->client, &tap, sizeof tap, &ride->sent_sequence);
+    // handle_events() reports why the session has ended.
+    if (result != TWINRENDER_ERROR_SESSION_CLOSED) {
+      check_result(result);
+    }
   }
   handle_events(ride);
   if (!ride->has_handed_over || ride->acknowledged_sequence < ride->sent_sequence) {
