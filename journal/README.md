@@ -95,6 +95,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [Players saw a diverged replica's world](feed-confirmation.md)
 - [Update flood](update-flood.md)
 - [Logic tier speed](logic-tier-speed.md)
+- [Where the logic tier's time goes](logic-tier-profile.md)
 - [Parallel apply](parallel-apply.md)
 - [Running inputs before their entry commits](early-speculation.md)
 - [The logic tier with expensive rules on separate machines](logic-tier-on-machines.md)
@@ -128,6 +129,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [Stricter definitions of the figures](figure-definitions.md)
 - [Independent fault check](fault-check.md)
 - [Fuzzing](fuzzing.md)
+- [Sanitizers](sanitizers.md)
 - [Load generator](load-generator.md)
 - [Generated scenarios](scenario-generator.md)
 - [Link emulation outside the product](link-emulation-seam.md)

@@ -81,9 +81,33 @@ The city of 40,000 was not run, since it is to follow three passing runs of the 
 
 Next: evacuate a server whose frames are late at its clients for seconds, whatever the length of its pauses; find why taps take 190 ms against a budget of 149; and stop second renderings while a shared path is late.
 
-## Questions for the full size
+## Further questions
 
 3. Where does the time go in the city of 40,000 with every frame remote: in which stage, on which machines, and why on those? It needs about 280 cores for
    edges and players, and 22 Gbit/s at about 240 Mbit/s per machine, so 256 machines of six cores. These runs measure the system. They do not replace the three passing runs of the crowd.
 4. Players now leave a server with many short stalls, and each such move is a handover that can freeze. On hosts that really lose CPU time, does that lower the missed refreshes, and what
    does it do to the freeze? The crowd on 42 machines of eight cores answers it, alternating with the earlier build.
+
+[The time budget](time-budget.md) answers the third.
+
+## Leaving starved servers
+
+*New* is e6bce1fe with [that change](evacuation.md) and with edges that wait for a late input. The runs are in this order, on one set of machines, weighted by the first, which left three empty.
+
+| Build, seed | Freeze p99 | Frozen handovers | Missed | Ungated switches | Overdue | Tap p99 | Pose age p50 / p99 | Bytes | Sessions per edge core | Most stolen, hosts over 30% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| New, 321, equal weights | 83 | 215 of 2,207 | 0.412% | 2 | 6.8% | 225 | 52 / 186 | 1,186 | 281 | 62%, 6 |
+| e6bce1fe, 321 | 50 | 134 of 2,048 | 0.147% | 38 | 0.1% | 203 | 52 / 152 | 1,064 | 256 | 52%, 7 |
+| New, 321 | 33 | 49 of 2,121 | 0.109% | 6 | 0.0% | 149 | 52 / 136 | 1,094 | 273 | 54%, 3 |
+| New, 322 | 50 | 51 of 2,391 | 0.0627% | 20 | 0.6% | 149 | 52 / 136 | 1,067 | 274 | 48%, 4 |
+| e6bce1fe, 322 | 0 | 15 of 2,415 | 0.0555% | 9 | 1.8% | 223 | 52 / 136 | 1,134 | 281 | 59%, 2 |
+| e6bce1fe, 323 | 50 | 56 of 1,861 | 0.159% | 11 | 5.8% | 220 | 52 / 136 | 1,145 | 259 | 52%, 5 |
+| New, 323 | 33 | 47 of 2,031 | 0.107% | 68 | 2.1% | 149 | 52 / 136 | 1,050 | 273 | 55%, 6 |
+
+**Six of the seven broke the freeze promise.** Every run had hosts that lost about half of their CPU time, so they count as runs with starved servers, whose limit is 0.15% missed. The new build met that in its three weighted runs, and
+the earlier one in two. We did not trace the limit of 0.05% from 3 s on.
+
+- **Taps now meet their guard**: 149 ms instead of 203 to 223. This is the one clear gain.
+- Missed refreshes fell from 0.12% to 0.09% on average, and frozen handovers from 205 to 147. Both differences are within the scatter between runs.
+- Only 0 to 85 handovers per run left a slow source. Most hosts here stall, so few have a much better neighbor.
+- Ungated switches rose from 58 to 94, and 33 frozen handovers had a silent edge against none. The shorter silence timeout probably causes both.
