@@ -61,7 +61,18 @@ Real processes ran only on four cores that lost 44 to 49% of their time, so thes
 | --- | --- |
 | 300 mono players, three times each, before stereo and with it | 340 to 347 and 345 to 371 sessions per edge core; 915 to 1,059 and 913 to 1,010 bytes per frame. The second build had other changes too. |
 | 100 players, of whom 0 and 25% are stereo | 155 and 119 sessions per edge core, 913 and 1,065 bytes per frame, 31 and 30 handovers, a freeze p99 of 0 and 50 ms |
-| `play_stereo` at 72 and 90 Hz beside `play`, five times, with H.264 at 256x144 px per view | All 5 mono and 8 of 10 stereo rides handed over, two of the latter with freezes of 28 and 44 ms. The other two printed no handover within 30 s, and were not traced. The edges refused some handovers with `no_capacity`. |
+| `play_stereo` at 72 and 90 Hz beside `play`, five times, with H.264 at 256x144 px per view | All 5 mono and 8 of 10 stereo rides handed over, two of the latter with freezes of 28 and 44 ms. The other two printed no handover within 30 s. The edges refused some handovers with `no_capacity`. |
+
+Those rides were repeated at e6bce1f with one worker per edge, and with line-buffered output, since a timeout discards what a piped example has printed. They point to admission, and to no
+defect of stereo. The two first rides left no log, so that is an inference.
+
+| Cores | Capacity in views | Stereo rides that handed over within 30 s | Mono rides |
+| --- | --- | --- | --- |
+| Eight of their own | 11 or 12 | 10 of 10, without a freeze | 5 of 5, three after a refusal |
+| Shared, at a load average of 100 | 3 to 9 | 2 of 10 | 5 of 5 |
+
+Each of the eight failed rides was refused with `no_capacity`, as a join or as a handover. The three players need five views, and a stereo instance needs two at once, so it is refused first.
+Six handovers were also cancelled on the shared cores, four of them by the gate.
 
 The stand-in game resamples its panorama to a perspective, which makes it a poor model of an engine's cost. CPU time from `rendering_benchmark`, on a
 loaded host:
