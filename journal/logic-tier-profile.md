@@ -110,3 +110,10 @@ An entry's preparation, speculation and apply still follow each other, because e
 - In `city`, three voters on one machine need the same cores at the same time. On their own machines with 16 threads the sum would be about 12 ms, which was not run.
 - Deferred inputs arrive in runs per session, and one conflict repeats a whole run, so the figures under overload overstate the cost of a load that holds.
 - The feed's slowest shard takes 6 ms in `festival`, although all shards together take under 2 ms per thread. The likely cause is that 250 edges put the crowd on very few.
+- Stalls of the disk also set the p99. One voter of 14 threads on 16 Xeon cores applied all inputs of 70,000 players in `city`, at 1.7% stolen time, with a chain of 10.6 ms. Its p99 was still 141 ms, of which the wait for the commit was 120. That disk was shared with
+  compilers, but the quiet machine's writes also took 37 and 146 ms. The cause is not traced. Replacing a snapshot of 690 MB takes 230 to 280 ms in `rename`, but a test showed that it blocks no other rename in the directory, and the log's writes continued meanwhile.
+
+## Equal results
+
+`feed_benchmark`'s leader with 100,000 players and a query ends in the same state hash serially, on four threads before these changes, and on four threads after them. The seeded comparisons with serial apply now also require a second
+run on the threads. They, `ConcurrentFeed` and three runs of `benchmark logic` pass under ThreadSanitizer. Each new test of the feed and the repeats fails if its mechanism is removed.

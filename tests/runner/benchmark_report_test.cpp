@@ -27,6 +27,17 @@ ReportJson create_host_result(std::size_t host_index, Duration arrival_time = 5m
           {"hardware", nullptr}};
 }
 
+TEST(BenchmarkReport, states_the_cores_of_the_threads_between_two_profiles) {
+  const auto create_profile = [](double user_s) {
+    return nlohmann::json{{"stages", {{"apply", {{"p50", 0.002}, {"p99", 0.009}, {"mean", 0.003}}}}},
+                          {"threads", {{"apply", {{"count", 9}, {"user", user_s}, {"system", 1}, {"runnable", 1}}}}}};
+  };
+  const ReportJson result = format_profile_result(create_profile(10), create_profile(16), 2);
+  EXPECT_EQ(result["stages_ms"]["apply"]["p99"], 9);
+  EXPECT_EQ(result["threads"]["apply"]["user_cores"], 3);
+  EXPECT_EQ(result["threads"]["apply"]["system_cores"], 0);
+}
+
 TEST(BenchmarkReport, sums_the_hosts_and_includes_the_slowest) {
   std::array results{create_host_result(0), create_host_result(1), create_host_result(2)};
   EXPECT_EQ(create_benchmark_report(results)["has_logic_tier_kept_up"], true);
