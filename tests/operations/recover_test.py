@@ -5,6 +5,7 @@ import shutil
 import unittest
 
 from cluster_fixture import TIMEOUT_S, wait_until
+from known_issue import expect_known_failure
 from process_fixture import ProcessFixture
 
 VOTER_IDS = (1, 2, 3, 4, 5, 6)
@@ -147,6 +148,28 @@ class RecoverTest(ProcessFixture):
         self.start_ready_nodes(1)
         self.assertEqual(learner.wait(TIMEOUT_S), 2)
         self.assertEqual((self.list_member_ids(1), self.get_statistic(1, "session_count")), ([1], 0))
+
+    def test_known_issue_running_edges_follow_a_cold_copy_from_before_a_recovery(self) -> None:
+        self.start_cluster([1])
+        self.take_cold_copy(1)
+        self.kill_processes(1)
+        self.recover_cluster("--confirm")
+        self.start_ready_nodes(1)
+        cluster_id = self.get_node_status(1)["consensus"]["cluster_id"]
+        wait_until(lambda: self.get_node_status("a")["cluster_id"] == cluster_id)
+
+        self.kill_processes(1)
+        self.restore_cold_copy(1)
+        self.recover_cluster("--accept-data-loss")
+        self.start_ready_nodes(1)
+        wait_until(lambda: (status := self.get_node_status("a"))["cluster_id"] != cluster_id or any(
+            condition["code"] == "foreign_feed_nodes" for condition in status["conditions"]))
+        with expect_known_failure():
+            self.assertNotEqual(self.get_node_status("a")["cluster_id"], cluster_id)
+
+        self.kill_processes(*self.site_ids)
+        self.start_ready_nodes(*self.site_ids)
+        self.wait_for_service(self.start_players())
 
     def test_an_old_disk_beside_a_moved_directory_needs_no_operator(self) -> None:
         self.start_cluster()
