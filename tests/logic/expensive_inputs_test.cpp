@@ -3,6 +3,7 @@
 
 #include "logic/load_controller.h"
 #include "support/feed_cluster.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -65,7 +66,11 @@ class ExpensiveGame final : public MarkerGame {
     world.set_timer(game_entity_bit, world.get_tick() + 1);
     return {};
   }
-  void apply_input(World&, api::SessionId, ByteView) const override { cluster->add_processing_time(input_time); }
+  void apply_input(World& world, api::SessionId, ByteView) const override {
+    entry_time_ = (std::exchange(entry_tick_, world.get_tick()) == world.get_tick() ? entry_time_ : 0ms) + input_time;
+    const bool is_preempted = entry_time_ % time_slice < input_time;
+    cluster->add_processing_time(input_time + (is_preempted ? preemption_time : 0ms));
+  }
   void handle_timer(World& world, EntityId id) const override {
     cluster->add_processing_time(timer_time);
     world.set_timer(id, world.get_tick() + 1);
@@ -74,6 +79,13 @@ class ExpensiveGame final : public MarkerGame {
   FeedCluster* cluster = nullptr;
   Duration input_time{};
   Duration timer_time{};
+  Duration preemption_time{};  ///< After each time slice of an entry's inputs.
+
+ private:
+  static constexpr Duration time_slice = 3ms;
+
+  mutable api::Tick entry_tick_ = 0;
+  mutable Duration entry_time_{};
 };
 
 struct OverloadCase {
@@ -82,14 +94,11 @@ struct OverloadCase {
   Duration timer_time;
 };
 
-/// 2,000 sessions start at once to offer inputs as fast as they commit.
-TEST(ExpensiveInputs, ticks_continue_without_an_election_while_inputs_wait) {
-  constexpr std::uint32_t session_count = 2000;
-  for (const auto& [leader_input_time, follower_input_time, timer_time] :
-       {OverloadCase{50us, 50us, 0ms}, {200us, 200us, 0ms}, {50us, 50us, 8ms}, {25us, 50us, 0ms}}) {
-    SCOPED_TRACE(fmt::format("leader_input_us={} timer_ms={}", leader_input_time / 1us, timer_time / 1ms));
-    std::array<ExpensiveGame, FeedCluster::node_count> games;
-    FeedCluster cluster;
+/// 2,000 sessions, which offer inputs as fast as they commit.
+struct ExpensiveCluster {
+  static constexpr std::uint32_t session_count = 2000;
+
+  ExpensiveCluster() {
     for (std::size_t index = 0; index < games.size(); ++index) {
       games[index].cluster = &cluster;
       cluster.restart_node(index, games[index]);
@@ -100,33 +109,64 @@ TEST(ExpensiveInputs, ticks_continue_without_an_election_while_inputs_wait) {
       cluster.run_for(id % 100 == 0 ? tick_period : 0ms);
     }
     cluster.run_for(200ms);
+  }
+
+  void offer_inputs(Duration duration, std::uint32_t last_id = session_count) {
+    for (const TimePoint end = cluster.now + duration; cluster.now < end; cluster.run_for(2 * tick_period)) {
+      for (std::uint32_t id = 1; id <= last_id; ++id) {
+        const SessionView& session = *cluster.version->find_session(id);
+        cluster.client.submit_command(
+            InputCommand{id, session.input_sequence + 1, session.input_sequence, {1}, session.incarnation_number});
+      }
+    }
+  }
+
+  std::array<ExpensiveGame, FeedCluster::node_count> games;
+  FeedCluster cluster;
+};
+
+TEST(ExpensiveInputs, ticks_continue_without_an_election_while_inputs_wait) {
+  for (const auto& [leader_input_time, follower_input_time, timer_time] :
+       {OverloadCase{50us, 50us, 0ms}, {200us, 200us, 0ms}, {50us, 50us, 8ms}, {25us, 50us, 0ms}}) {
+    SCOPED_TRACE(fmt::format("leader_input_us={} timer_ms={}", leader_input_time / 1us, timer_time / 1ms));
+    ExpensiveCluster fixture;
+    auto& [games, cluster] = fixture;
     LogicNode& leader = *cluster.nodes[cluster.find_leader()]->logic;
     for (std::size_t index = 0; index < games.size(); ++index) {
       games[index].input_time = index == cluster.find_leader() ? leader_input_time : follower_input_time;
       games[index].timer_time = timer_time;
     }
     const std::uint64_t term = leader.get_consensus().get_status().term;
-    const auto offer_inputs = [&](Duration duration) {
-      for (const TimePoint end = cluster.now + duration; cluster.now < end; cluster.run_for(2 * tick_period)) {
-        for (std::uint32_t id = 1; id <= session_count; ++id) {
-          const SessionView& session = *cluster.version->find_session(id);
-          cluster.client.submit_command(
-              InputCommand{id, session.input_sequence + 1, session.input_sequence, {1}, session.incarnation_number});
-        }
-      }
-    };
     std::ignore = cluster.take_longest_gap();
-    offer_inputs(2s);
+    fixture.offer_inputs(2s);
     EXPECT_LE(cluster.take_longest_gap(), 100ms);
     const std::uint64_t first_index = leader.get_consensus().get_status().applied_index;
     const std::uint64_t first_input_count = leader.get_statistics().applied_input_count;
-    offer_inputs(4s);
+    fixture.offer_inputs(4s);
     EXPECT_EQ(leader.get_consensus().get_status().term, term);
     EXPECT_LE(cluster.take_longest_gap(), 4 * tick_period);
     EXPECT_GE(leader.get_consensus().get_status().applied_index - first_index, 4 * 58);
     const Duration input_time = follower_input_time * (leader.get_statistics().applied_input_count - first_input_count);
     EXPECT_GE(input_time, (4s - 4 * ticks_per_second * timer_time) / 2);
   }
+}
+
+/// Small entries fit into one time slice, so their time per input does not predict that of a large one.
+TEST(ExpensiveInputs, known_issue_ticks_continue_on_nodes_that_are_preempted_during_large_entries) {
+  ExpensiveCluster fixture;
+  auto& [games, cluster] = fixture;
+  for (ExpensiveGame& node_game : games) {
+    node_game.input_time = 100us;
+    node_game.preemption_time = 100ms;
+  }
+  fixture.offer_inputs(1s, 10);
+  std::ignore = cluster.take_longest_gap();
+  fixture.offer_inputs(1s, 10);
+  ASSERT_LE(cluster.take_longest_gap(), 2 * tick_period);
+  fixture.offer_inputs(10s);
+  const Duration gap = cluster.take_longest_gap();
+  RecordProperty("gap_ms", std::to_string(gap / 1ms));
+  EXPECT_KNOWN_FAILURE(EXPECT_LE(gap, 100ms + games[0].preemption_time));
 }
 
 }  // namespace
