@@ -165,7 +165,8 @@ class AuditTest(unittest.TestCase):
         result = subprocess.run([
             sys.executable, "-B", Path(__file__).with_name("run_audit.py"), directory,
             "--programs", os.environ["AUDIT_PROGRAMS"], "--library", os.environ["AUDIT_LIBRARY"],
-            *"--voters 4 --sites 3 --players 4 --background-players 4 --commands-per-s 60 --step-interval-s 2".split(),
+            *"--voters 4 --learners 1 --sites 3 --players 4 --background-players 4 --commands-per-s 60".split(),
+            "--step-interval-s", "2",
             "--steps", "backup", "restore", "undo_restore", "upgrade", "content_2"])
         self.assertIn(result.returncode, (0, 1))
         self.assertLessEqual(list_violated_checks(RunRecord(load_rows(directory))), TIMED_CHECK_NAMES)

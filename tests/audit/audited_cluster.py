@@ -33,15 +33,17 @@ class AuditedCluster:
     """A logic node's name is n and its id, and an edge's name is its site id."""
 
     def __init__(self, directory: Path, program_directory: Path, voter_count: int, snapshot_interval_entry_count: int,
-                 recorder: Recorder) -> None:
+                 recorder: Recorder, learner_count: int = 0) -> None:
         self.snapshot_interval_entry_count = snapshot_interval_entry_count
         self.directory, self.program_directory, self.recorder = directory, program_directory, recorder
         with open(directory / "scenario/sites.csv", newline="") as file:
             self.sites = {row["site_id"]: row for row in csv.DictReader(file)}
         self.voters = [f"n{id}" for id in range(1, voter_count + 1)]
+        self.learners = [f"n{voter_count + id}" for id in range(1, learner_count + 1)]
+        self.logic_nodes = self.voters + self.learners
         self.edges = list(self.sites)
-        self.network = Network([*self.voters, *self.edges, CLIENT_HOST, BACKEND_HOST])
-        self.program_names = dict.fromkeys(self.voters + self.edges, "audit_node")
+        self.network = Network([*self.logic_nodes, *self.edges, CLIENT_HOST, BACKEND_HOST])
+        self.program_names = dict.fromkeys(self.logic_nodes + self.edges, "audit_node")
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.write_config()
         self.run_command("keys", "generate", "--output", directory / "keys", has_config=False).check_returncode()
@@ -52,14 +54,18 @@ class AuditedCluster:
             return "".join(f'{key} = "{self.network.addresses[name]}:{port}"\n' for key, port in ports.items())
 
         text = f'{first_line}\nkeys_directory = "keys"\n'
-        for name in self.voters:
+        for name in self.logic_nodes:
             text += (f'[[logic]]\nid = {name[1:]}\ndata_directory = "data/{name}"\n'
+                     f"voter = {json.dumps(name in self.voters)}\n"
                      f"snapshot_interval_entry_count = {self.snapshot_interval_entry_count}\napply_thread_count = 3\n"
                      + format_addresses(name, address=NODE_PORT, admin_address=ADMIN_PORT,
                                         backend_address=BACKEND_PORT))
-        for name, site in self.sites.items():
+        for index, (name, site) in enumerate(self.sites.items()):
+            # Learners and voters take turns as the preferred node.
+            feed_node_ids = [(self.logic_nodes * 3)[-1 - index - offset][1:] for offset in range(3)]
             text += (f'[[edge]]\nsite_id = "{name}"\nlatitude = {site["latitude"]}\nlongitude = {site["longitude"]}\n'
                      f"worker_count = 2\ndrain_timeout_s = 10\nmax_sessions = {self.get_max_sessions(name)}\n"
+                     f"feed_node_ids = [{', '.join(feed_node_ids)}]\n"
                      + format_addresses(name, address=NODE_PORT, admin_address=ADMIN_PORT))
         (self.directory / "cluster.toml.new").write_text(text)
         (self.directory / "cluster.toml.new").replace(self.directory / "cluster.toml")

@@ -122,6 +122,20 @@ def has_lost_history(record: RunRecord, handle: Handle, restore_index: int) -> b
                for row in handle.rows["input_acknowledged"])
 
 
+def may_have_lost_history(record: RunRecord, handle: Handle, restore_index: int) -> bool:
+    """Also counts the join, and inputs that may have been applied without an acknowledgement."""
+    restore, frames = record.restores[restore_index], handle.rows["frame"]
+    if not frames:
+        return restore.observed_s > handle.start_s
+    # The join is at or before the first frame's state_tick.
+    first_tick = frames[0]["state_tick"]
+    unacknowledged_inputs = handle.rows["input"][len(handle.rows["input_acknowledged"]):]
+    return first_tick <= restore.tick and (
+        not record.is_tick_in_history(first_tick, restore_index + 1) or
+        has_lost_history(record, handle, restore_index) or
+        any(row["time_s"] < restore.observed_s for row in unacknowledged_inputs))
+
+
 def check_rollback_events(record: RunRecord) -> Cases:
     """A handle that loses an acknowledged input to a restore never displays the restored world."""
     for handle in record.handles.values():
@@ -132,7 +146,7 @@ def check_rollback_events(record: RunRecord) -> Cases:
 
 
 def check_session_ends(record: RunRecord) -> Cases:
-    """A handle ends only if it is replaced, revoked or rolled back, with that reason. No upgrade or fault ends one."""
+    """A handle ends only if it is replaced or revoked, or loses its join or an input, and with that reason."""
     for handle in record.handles.values():
         causes = {
             "": True,
@@ -140,10 +154,8 @@ def check_session_ends(record: RunRecord) -> Cases:
                                     other.start_s < handle.end_s for other in record.handles.values()),
             "session_closed": any(row["session_id"] == handle.session_id and row["start_s"] < handle.end_s
                                   for row in record.rows["revocation"]),
-            "session_rolled_back": any(
-                restore.start_s < handle.end_s and
-                (restore.tick >= handle.rows["frame"][0]["state_tick"] if handle.rows["frame"]
-                 else restore.observed_s > handle.start_s) for restore in record.restores)}
+            "session_rolled_back": any(restore.start_s < handle.end_s and may_have_lost_history(record, handle, index)
+                                       for index, restore in enumerate(record.restores))}
         yield None if causes.get(handle.end_reason) else record.describe_row(handle.rows["session_expired"][0])
 
 

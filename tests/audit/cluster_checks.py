@@ -70,11 +70,11 @@ def check_timeline_completeness(record: RunRecord) -> Cases:
     """A timeline survives the loss of any edge and of one logic node, if the client played on for 3 s."""
     for lookup in record.rows["timeline"]:
         def is_required(row: Row) -> bool:
-            failed_voters = {name for fault in record.rows["fault"] for name in fault["nodes"] if name.startswith("n")
-                             and fault["start_s"] < lookup["time_s"] and fault["time_s"] > row["time_s"] - 3}
+            failed_nodes = {name for fault in record.rows["fault"] for name in fault["nodes"] if name.startswith("n")
+                            and fault["start_s"] < lookup["time_s"] and fault["time_s"] > row["time_s"] - 3}
             frames = record.handles[row["handle_id"]].rows["frame"]
-            return len(failed_voters) <= 1 and sum(row["time_s"] < frame["time_s"] < lookup["start_s"]
-                                                   for frame in frames) > 3 * 60
+            return len(failed_nodes) <= 1 and sum(row["time_s"] < frame["time_s"] < lookup["start_s"]
+                                                  for frame in frames) > 3 * 60
 
         listed_attempts = count_timeline_attempts(lookup)
         rows = filter(is_required, list_attempts(record, lookup["account_id"]))

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from audited_cluster import BACKEND_HOST, CLIENT_HOST, AuditedCluster, read_process_file
 
-VOTER_FAULTS = ("kill", "kill", "restart", "pause", "pause", "isolate", "partition", "one_way", "packet_loss",
+LOGIC_FAULTS = ("kill", "kill", "restart", "pause", "pause", "isolate", "partition", "one_way", "packet_loss",
                 "old_disk", "empty_disk")
 EDGE_FAULTS = ("kill", "kill", "restart", "pause", "isolate", "partition", "one_way", "packet_loss", "engine_kill",
                "engine_pause")
@@ -26,12 +26,12 @@ class FaultInjector:
         self.condition = threading.Condition()
         self.is_exclusive = False
         voter_count = len(cluster.voters)
-        self.faulty_voter_count_max = max(1, voter_count - (voter_count + 3) // 2)
-        self.faulty_edge_count_max = max(1, len(cluster.edges) // 3)
+        # Each kind of node, and how many of them may fail at once.
+        self.fault_limits = [(cluster.voters, max(1, voter_count - (voter_count + 3) // 2)), (cluster.learners, 1),
+                             (cluster.edges, max(1, len(cluster.edges) // 3))]
 
     def can_fail(self, name: str) -> bool:
-        peers, count_max = ((self.cluster.edges, self.faulty_edge_count_max) if name in self.cluster.edges
-                            else (self.cluster.voters, self.faulty_voter_count_max))
+        peers, count_max = next(limit for limit in self.fault_limits if name in limit[0])
         return not self.is_exclusive and name not in self.faulty_nodes and len(self.faulty_nodes & {*peers}) < count_max
 
     @contextmanager
@@ -89,10 +89,10 @@ class FaultInjector:
 
     def list_paths(self, kind: str, name: str, generator: random.Random) -> list[tuple[str, str]]:
         cluster = self.cluster
-        peers = [peer for peer in (*cluster.voters, *cluster.edges, CLIENT_HOST, BACKEND_HOST) if peer != name]
+        peers = [peer for peer in (*cluster.logic_nodes, *cluster.edges, CLIENT_HOST, BACKEND_HOST) if peer != name]
         if kind == "partition":
-            voters = [peer for peer in cluster.voters if peer != name]
-            peers = generator.choice([voters, generator.sample(voters, generator.randint(1, len(voters)))])
+            nodes = [peer for peer in cluster.logic_nodes if peer != name]
+            peers = generator.choice([nodes, generator.sample(nodes, generator.randint(1, len(nodes)))])
         outgoing, incoming = [(name, peer) for peer in peers], [(peer, name) for peer in peers]
         return generator.choice([outgoing, incoming]) if kind == "one_way" else outgoing + incoming
 
@@ -142,6 +142,9 @@ class FaultInjector:
         leaders = [name for name in self.cluster.voters
                    if name not in self.faulty_nodes and self.cluster.get_status(name).get("role") == "leader"]
         return generator.choice(leaders if leaders and generator.random() < 0.6 else self.cluster.voters)
+
+    def select_learner(self, generator: random.Random) -> str:
+        return generator.choice(self.cluster.learners)
 
     def select_edge(self, generator: random.Random) -> str:
         """Prefers the source or the destination of a running handover."""

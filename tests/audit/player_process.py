@@ -36,6 +36,8 @@ class Player:
         self.site_positions = [(edge["latitude"], edge["longitude"])
                                for edge in tomllib.loads((directory / "cluster.toml").read_text())["edge"]]
         self.position = self.destination = self.random.choice(self.site_positions)
+        # A player without inputs loses nothing in a restore of a backup that has its join, so it must continue.
+        self.is_idle = account_id % 6 == 0
         self.inputs_per_s = self.random.choice([1, 3, 10, 40])
         self.refresh_index = time.monotonic_ns() // REFRESH_INTERVAL_NS
         self.phase_ns = self.random.randrange(REFRESH_INTERVAL_NS)
@@ -64,7 +66,8 @@ class Player:
         for handle in list(self.handles):
             if self.refresh_index % 30 == 0:
                 handle.set_position(*self.position)
-            self.send_inputs(handle)
+            if not self.is_idle:
+                self.send_inputs(handle)
             handle.refresh_display(display_time_ns)
             if handle.end_reason:
                 self.destroy_handle(handle)
@@ -106,7 +109,8 @@ class Player:
         login = self.issue_credentials()
         handle = self.connect_handle(login)
         while not stop_event.is_set():
-            self.play_until_ended(handle, self.random.choice([0.1, 1, 5, 10, 20, 40]), stop_event)
+            self.play_until_ended(handle, 90 if self.is_idle else self.random.choice([0.1, 1, 5, 10, 20, 40]),
+                                  stop_event)
             action = self.random.choice(["continue", "continue", "restart", "restart", "revoke", "log_out"])
             if handle.end_reason == "session_rolled_back":
                 handle = self.connect_handle(login)

@@ -61,7 +61,7 @@ class Operator:
         wait_until(try_restore, "a restore")
 
     def restart_nodes(self, program_name: str) -> None:
-        for name in self.cluster.edges + self.cluster.voters:
+        for name in self.cluster.edges + self.cluster.learners + self.cluster.voters:
             with self.injector.reserve_node(name), self.injector.record_fault("upgrade", [name]):
                 self.cluster.stop_node(name, signal.SIGTERM)
                 self.cluster.program_names[name] = program_name
@@ -89,19 +89,20 @@ class Operator:
         self.repeat_command("content", "activate", version)
         self.cluster.recorder.write_row("content_activation", version=version, start_s=start_s)
 
-    def stop_voters(self, names: Iterable[str]) -> None:
-        names = list(names)
+    def stop_logic_nodes(self) -> None:
+        names = self.cluster.logic_nodes
         for name in names:
             self.cluster.processes[name].send_signal(signal.SIGSTOP)
         for name in names:
             self.cluster.stop_node(name, signal.SIGKILL)
 
     def crash_tier(self) -> None:
-        """All voters crash, and one of them returns only after the others have resumed."""
+        """All logic nodes crash, and one voter returns only after the others have resumed."""
         late_name, *names = self.random.sample(self.cluster.voters, len(self.cluster.voters))
+        names += self.cluster.learners
         with self.injector.exclude_faults(), self.injector.record_fault("kill", [late_name]):
             with self.injector.record_fault("outage", names):
-                self.stop_voters(self.cluster.voters)
+                self.stop_logic_nodes()
                 time.sleep(self.random.uniform(0, 3))
                 for name in names:
                     self.cluster.start_node(name)
@@ -109,10 +110,10 @@ class Operator:
             self.cluster.start_node(late_name)
 
     def recover_tier(self) -> None:
-        """All voters crash, and as many lose their disks as `recover` tolerates without a loss."""
+        """All logic nodes crash, and as many voters lose their disks as `recover` tolerates without a loss."""
         voters = self.cluster.voters
-        with self.injector.exclude_faults(), self.injector.record_fault("outage", voters):
-            self.stop_voters(voters)
+        with self.injector.exclude_faults(), self.injector.record_fault("outage", self.cluster.logic_nodes):
+            self.stop_logic_nodes()
             for name in self.random.sample(voters, len(voters) // 2):
                 self.injector.replace_disk(name, is_empty=True)
             self.run_recovery("--confirm")
@@ -120,25 +121,25 @@ class Operator:
     def run_recovery(self, option: str) -> None:
         shutil.rmtree(self.cluster.directory / "images", ignore_errors=True)
         self.cluster.write_config(re.findall(r'(?m)^cluster_id = ".*"', self.try_command("recover", option))[0])
-        for name in self.cluster.voters:
+        for name in self.cluster.logic_nodes:
             self.cluster.start_node(name)
 
     def find_last_stored_tick(self) -> int:
         return max(map(int, re.findall(r"\(tick (\d+)\)", self.cluster.run_command("recover").stdout)))
 
     def create_cold_copy(self) -> None:
-        with self.injector.exclude_faults(), self.injector.record_fault("outage", self.cluster.voters):
-            self.stop_voters(self.cluster.voters)
+        with self.injector.exclude_faults(), self.injector.record_fault("outage", self.cluster.logic_nodes):
+            self.stop_logic_nodes()
             shutil.copytree(self.cluster.directory / "data", self.cluster.directory / "cold-copy",
                             ignore=shutil.ignore_patterns(".*", "replaced-by-*"))
-            for name in self.cluster.voters:
+            for name in self.cluster.logic_nodes:
                 self.cluster.start_node(name)
 
     def restore_cold_copy(self) -> None:
         """No activation may come between the copy and its restore, since the checker does not expect it undone."""
-        with self.injector.exclude_faults(), self.injector.record_fault("outage", self.cluster.voters):
+        with self.injector.exclude_faults(), self.injector.record_fault("outage", self.cluster.logic_nodes):
             start_s = time.monotonic()
-            self.stop_voters(self.cluster.voters)
+            self.stop_logic_nodes()
             tick = self.find_last_stored_tick() + 1
             shutil.rmtree(self.cluster.directory / "data")
             (self.cluster.directory / "cold-copy").rename(self.cluster.directory / "data")
@@ -161,7 +162,7 @@ class Operator:
             self.look_up_timelines(account_ids)
             self.cluster.start_node(name)
 
-    def monitor_voter(self, name: str, stop_event: threading.Event) -> None:
+    def monitor_logic_node(self, name: str, stop_event: threading.Event) -> None:
         while not stop_event.wait(0.25):
             if status := self.cluster.get_status(name):
                 self.cluster.recorder.write_row("replica", node=name, role=status["role"], is_ready=status["is_ready"],

@@ -16,7 +16,7 @@ from functools import partial
 from pathlib import Path
 
 from audited_cluster import BACKEND_HOST, CLIENT_HOST, TIMEOUT_S, AuditedCluster
-from fault_injector import EDGE_FAULTS, VOTER_FAULTS, FaultInjector
+from fault_injector import EDGE_FAULTS, LOGIC_FAULTS, FaultInjector
 from network import enter_namespaces
 from procedures import Operator
 from promise_checker import print_verdict
@@ -36,12 +36,13 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--library", type=Path, required=True, help="libtwinrender_client.so")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--voters", type=int, default=6, choices=(4, 5, 6))
+    parser.add_argument("--learners", type=int, default=2, choices=range(1, 4))
     parser.add_argument("--sites", type=int, default=6)
     parser.add_argument("--players", type=int, default=18, help="whose handles are recorded")
     parser.add_argument("--background-players", type=int, default=100, help="of the load generator")
     parser.add_argument("--commands-per-s", type=int, default=600)
     parser.add_argument("--snapshot-interval", type=int, default=450, help="in log entries")
-    parser.add_argument("--fault-interval-s", type=float, default=2, help="of each of four injectors; 0 for no faults")
+    parser.add_argument("--fault-interval-s", type=float, default=2, help="of each of five injectors; 0 for no faults")
     parser.add_argument("--step-interval-s", type=float, default=4, help="between the operator's steps")
     parser.add_argument("--steps", nargs="*", default=DEFAULT_STEPS, choices=sorted(set(DEFAULT_STEPS)))
     arguments = parser.parse_args()
@@ -59,10 +60,10 @@ def create_cluster(arguments: argparse.Namespace) -> AuditedCluster:
         "--seed", arguments.seed, "--duration", 900, "--output", directory / "scenario"])],
         check=True, stdout=subprocess.DEVNULL)
     cluster = AuditedCluster(directory, arguments.programs.resolve(), arguments.voters,
-                             arguments.snapshot_interval, Recorder(directory, "operator"))
-    for name in cluster.voters + cluster.edges:
+                             arguments.snapshot_interval, Recorder(directory, "operator"), arguments.learners)
+    for name in cluster.logic_nodes + cluster.edges:
         cluster.start_node(name, *(["--bootstrap"] if name in cluster.voters else []))
-    cluster.wait_until_ready(cluster.voters + cluster.edges)
+    cluster.wait_until_ready(cluster.logic_nodes + cluster.edges)
     return cluster
 
 
@@ -98,11 +99,11 @@ def run_steps(operator: Operator, arguments: argparse.Namespace) -> None:
 
 @contextmanager
 def run_injectors(injector: FaultInjector, kinds: Sequence[str], select_node: Callable[[random.Random], str],
-                  arguments: argparse.Namespace) -> Iterator[None]:
+                  arguments: argparse.Namespace, indexes: Sequence[int] = (0, 1)) -> Iterator[None]:
     stop_event = threading.Event()
     threads = start_threads(partial(injector.inject_faults, kinds, select_node, f"{arguments.seed}/{index}/{kinds}",
                                     arguments.fault_interval_s, stop_event)
-                            for index in range(2 if arguments.fault_interval_s else 0))
+                            for index in indexes if arguments.fault_interval_s)
     yield
     stop_event.set()
     for thread in threads:
@@ -113,7 +114,7 @@ def record_run(arguments: argparse.Namespace) -> None:
     cluster = create_cluster(arguments)
     injector = FaultInjector(cluster)
     operator = Operator(cluster, injector, arguments.seed)
-    for name in cluster.voters:
+    for name in cluster.logic_nodes:
         injector.save_disk(name)
     load_generator = cluster.start_process(CLIENT_HOST, "loadgen", [
         cluster.program_directory / "audit_node", "loadgen", "--scenario", cluster.directory / "scenario/scenario.toml",
@@ -121,10 +122,12 @@ def record_run(arguments: argparse.Namespace) -> None:
         "--first-session-id", 1_000_000])
     users = start_users(cluster, arguments)
     monitor_stop_event = threading.Event()
-    monitors = start_threads([*(partial(operator.monitor_voter, name, monitor_stop_event) for name in cluster.voters),
-                              partial(operator.monitor_edge, cluster.edges[-1], monitor_stop_event)])
+    monitors = start_threads([
+        *(partial(operator.monitor_logic_node, name, monitor_stop_event) for name in cluster.logic_nodes),
+        partial(operator.monitor_edge, cluster.edges[-1], monitor_stop_event)])
     with run_injectors(injector, EDGE_FAULTS, injector.select_edge, arguments):
-        with run_injectors(injector, VOTER_FAULTS, injector.select_voter, arguments):
+        with (run_injectors(injector, LOGIC_FAULTS, injector.select_voter, arguments),
+              run_injectors(injector, LOGIC_FAULTS, injector.select_learner, arguments, indexes=[2])):
             run_steps(operator, arguments)
         # Timelines are complete only while at most one logic node fails.
         time.sleep(3 * arguments.step_interval_s)
@@ -140,7 +143,7 @@ def record_run(arguments: argparse.Namespace) -> None:
     monitor_stop_event.set()
     for thread in monitors:
         thread.join()
-    for name in cluster.edges + cluster.voters:
+    for name in cluster.edges + cluster.logic_nodes:
         cluster.stop_node(name, signal.SIGKILL)
 
 
