@@ -125,6 +125,7 @@ EVENT_CORRUPTIONS: dict[str, Callable[[RunRecord], object]] = {
     "command_order": lambda record: append_event(record, EventKind.COMMAND),
     "event_order": lambda record: find_stored_page(record)["reply"]["events"].reverse(),
     "missed_notices": skip_unacknowledged_event,
+    "rules_versions": lambda record: append_event(record, EventKind.INPUT, migration_count=2),
     "event_durability": fork_history,
 }
 CORRUPTIONS: dict[str, Callable[[RunRecord], object]] = EVENT_CORRUPTIONS | {

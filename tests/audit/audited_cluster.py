@@ -44,6 +44,7 @@ class AuditedCluster:
         self.edges = list(self.sites)
         self.network = Network([*self.logic_nodes, *self.edges, CLIENT_HOST, BACKEND_HOST])
         self.program_names = dict.fromkeys(self.logic_nodes + self.edges, "audit_node")
+        self.rules_versions = dict.fromkeys(self.logic_nodes + self.edges, 1)
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.write_config()
         self.run_command("keys", "generate", "--output", directory / "keys", has_config=False).check_returncode()
@@ -62,10 +63,11 @@ class AuditedCluster:
                                         backend_address=BACKEND_PORT))
         for index, (name, site) in enumerate(self.sites.items()):
             # Learners and voters take turns as the preferred node.
-            feed_node_ids = [(self.logic_nodes * 3)[-1 - index - offset][1:] for offset in range(3)]
+            node_count = len(self.logic_nodes)
+            feed_node_ids = [node_count - (index + offset) % node_count for offset in range(min(3, node_count))]
             text += (f'[[edge]]\nsite_id = "{name}"\nlatitude = {site["latitude"]}\nlongitude = {site["longitude"]}\n'
                      f"worker_count = 2\ndrain_timeout_s = 10\nmax_sessions = {self.get_max_sessions(name)}\n"
-                     f"feed_node_ids = [{', '.join(feed_node_ids)}]\n"
+                     f"feed_node_ids = {feed_node_ids}\n"
                      + format_addresses(name, address=NODE_PORT, admin_address=ADMIN_PORT))
         (self.directory / "cluster.toml.new").write_text(text)
         (self.directory / "cluster.toml.new").replace(self.directory / "cluster.toml")
@@ -89,8 +91,9 @@ class AuditedCluster:
         command = [self.program_directory / self.program_names[name],
                    *(["edge", "--site", name] if is_edge else ["logic", "--id", name[1:]]),
                    "--config", self.directory / "cluster.toml", *options]
-        self.recorder.write_row("node_start", node=name)
+        self.recorder.write_row("node_start", node=name, rules_version=self.rules_versions[name])
         self.processes[name] = self.start_process(name, name, command,
+                                                  AUDIT_RULES_VERSION=str(self.rules_versions[name]),
                                                   AUDIT_RENDERER=self.get_renderer_name(name) if is_edge else "")
 
     def stop_node(self, name: str, signal_number: int) -> None:

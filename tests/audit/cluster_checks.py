@@ -1,5 +1,6 @@
 """The promises to an operator. Each function's docstring states its promise."""
 
+import math
 import signal
 from collections import Counter
 from collections.abc import Iterable
@@ -17,6 +18,18 @@ def check_replicas(record: RunRecord) -> Cases:
         tick, state_hash = row["verified_checkpoint"]["tick"], row["verified_checkpoint"]["state_hash"]
         yield record.judge_row(hashes.setdefault(tick, state_hash) == state_hash and not row["halt"] and
                                not row["rule_failures"]["count"], row)
+
+
+def check_rules_versions(record: RunRecord) -> Cases:
+    """New rules activate at one tick, once every member has them. Each world is migrated once, a restored one too."""
+    first_tick = min((event.tick for event in record.events.values() if event.has_new_rules), default=math.inf)
+    for event in record.events.values():
+        is_expected = event.has_new_rules == event.migration_count == (event.tick >= first_tick)
+        yield None if is_expected else f"{event}, with the new rules since tick={first_tick}"
+    members = {row["node"] for row in record.rows["replica"]}
+    if row := next((row for row in record.rows["replica"] if row["rules_version"] == 2), None):
+        yield record.judge_row(members == {start["node"] for start in record.rows["node_start"]
+                                           if start["rules_version"] == 2 and start["time_s"] < row["time_s"]}, row)
 
 
 def check_node_exits(record: RunRecord) -> Cases:

@@ -8,7 +8,7 @@ from typing import NamedTuple
 POSITION = struct.Struct("<ii")  # east_cm, north_cm
 INPUT = struct.Struct("<iiII")  # position, handle_id, sequence
 COMMAND = struct.Struct("<QII")  # account_id, producer_id, sequence
-EVENT = struct.Struct("<QQB3xIQQII")
+EVENT = struct.Struct("<QQB?BxIQQII")
 FRAME = struct.Struct("<10Q")
 # Only the first one acknowledges events.
 READER_NAMES = ("main", "slow")
@@ -26,6 +26,8 @@ class Event(NamedTuple):
     previous_id: int
     tick: int
     kind: int
+    has_new_rules: bool
+    migration_count: int
     payload_crc: int
     session_id: int
     account_id: int

@@ -67,6 +67,15 @@ class Operator:
                 self.cluster.program_names[name] = program_name
                 self.cluster.start_node(name)
 
+    def roll_out_rules(self) -> None:
+        for name in self.cluster.learners + self.cluster.voters:
+            with self.injector.reserve_node(name), self.injector.record_fault("upgrade", [name]):
+                self.cluster.stop_node(name, signal.SIGTERM)
+                self.cluster.rules_versions[name] = 2
+                self.cluster.start_node(name)
+        wait_until(lambda: any(self.cluster.get_status(name).get("replica", {}).get("rules_version") == 2
+                               for name in self.cluster.voters), "the activation of the rules")
+
     def replace_voter(self) -> None:
         """Removes the voter, and adds it again with an empty directory."""
         name = self.injector.select_voter(self.random)

@@ -23,8 +23,8 @@ from promise_checker import print_verdict
 from recording import Recorder, start_threads
 
 PLAYERS_PER_PROCESS = 6
-DEFAULT_STEPS = ("backup restore upgrade backup downgrade upgrade content_2 backup format restore content_1 crash_tier "
-                 "restore undo_restore replace_voter rotate_keys recover backup restore cold_copy wait "
+DEFAULT_STEPS = ("backup restore upgrade backup downgrade upgrade content_2 backup format rules restore content_1 "
+                 "crash_tier restore undo_restore replace_voter rotate_keys recover backup restore cold_copy wait "
                  "cold_restore").split()
 SOURCE_DIRECTORY = Path(__file__).parent
 
@@ -87,7 +87,7 @@ def run_steps(operator: Operator, arguments: argparse.Namespace) -> None:
         "content_1": partial(operator.activate_content, 1), "content_2": partial(operator.activate_content, 2),
         "crash_tier": operator.crash_tier, "recover": operator.recover_tier, "cold_copy": operator.create_cold_copy,
         "cold_restore": operator.restore_cold_copy, "wait": lambda: None, "undo_restore": operator.undo_restore,
-        "replace_voter": operator.replace_voter, "rotate_keys": operator.rotate_keys}
+        "replace_voter": operator.replace_voter, "rotate_keys": operator.rotate_keys, "rules": operator.roll_out_rules}
     for name in arguments.steps:
         time.sleep(arguments.step_interval_s)
         print(name, end=" ", flush=True)
