@@ -50,6 +50,7 @@ struct EdgeView {
   std::uint16_t lateness_ms = 0;       ///< See SiteStatus.
   std::uint8_t commit_tick_count = 0;  ///< See SiteStatus.
   std::uint8_t pause_ms = 0;           ///< See StreamStatus.
+  std::uint32_t stall_sum_ms = 0;      ///< See StreamStatus.
   TimePoint drain_deadline = distant_past;
   /// The link is saturated, so resends would displace frames.
   bool is_egress_limited = false;

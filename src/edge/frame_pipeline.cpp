@@ -1,5 +1,7 @@
 #include "edge/frame_pipeline.h"
 
+#include <ranges>
+
 #include "edge/frame_description.h"
 #include "edge/game_calls.h"
 
@@ -70,6 +72,7 @@ void FramePipeline::handle_pose_history(const PoseHistory& history) {
 TickOutcome FramePipeline::run_tick(TimePoint now, Duration wait_time) {
   const Tick first_tick = get_pending_tick();
   schedule_.skip_late_ticks(now, context_.poll_interval);
+  require_input_state();
   const PendingFrame pending = get_pending_frame();
   if (wait_time > wait_time_max && !record_.is_on_trial) {
     context_.lateness_end_time = now + lateness_memory;
@@ -95,6 +98,22 @@ TickOutcome FramePipeline::run_tick(TimePoint now, Duration wait_time) {
     schedule_.finish_tick();
   } while (frame_rate_ == record_.frame_rate_max && !is_tick_rendered(++tick, frame_rate_, session_id));
   return outcome;
+}
+
+void FramePipeline::require_input_state() {
+  const InputSequence sequence = schedule_.get_required_input_sequence();
+  if (sequence == 0) {
+    return;
+  }
+  Tick state_tick = context_.view->get_state_tick() + 1;
+  for (const WorldVersionPointer& version : context_.view->versions | std::views::reverse) {
+    const SessionView* session = record_.find_attached_session(*version);
+    if (session == nullptr || session->input_sequence < sequence || state_tick <= schedule_.get_recorded_state_tick()) {
+      break;
+    }
+    state_tick = version->get_tick();
+  }
+  schedule_.require_state_tick(state_tick);
 }
 
 bool FramePipeline::try_submit_frame(TimePoint now, Tick tick, Duration wait_time) {

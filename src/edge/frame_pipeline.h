@@ -71,6 +71,8 @@ class FramePipeline {
   [[nodiscard]] std::uint32_t get_ready_delay_ms() const;
 
  private:
+  /// Makes the pending frame wait for the first state that has its required input, or else for the next state.
+  void require_input_state();
   [[nodiscard]] bool try_submit_frame(TimePoint now, Tick tick, Duration wait_time);
   /// Returns false while the renderer is behind. Throws std::runtime_error once it counts as hung.
   [[nodiscard]] bool try_accept_tick();

@@ -41,6 +41,7 @@ void FrameSchedule::add_update(TimePoint now, const StreamUpdate& update, Durati
     // A correction by one refresh keeps the pending tick. A cold restart of the logic tier moves ticks far back.
     if (tick < next_tick_) {
       requests_ = {};
+      required_state_tick_ = 0;
       newest_request_tick_ = 0;
     }
     if (tick < next_tick_ || next_tick_ == 0) {
@@ -70,6 +71,8 @@ void FrameSchedule::add_update(TimePoint now, const StreamUpdate& update, Durati
     next_tick_ = std::min(next_tick_, std::max(tick, rendered_tick_ + 1));
   }
   store_request(update.request);
+  required_sequences_[tick % required_sequences_.size()] = update.required_input_sequence;
+  state_lag_min_ = update.required_input_sequence != 0 ? update.state_lag_min : state_lag_min_;
   confirmed_tick_ =
       tick + static_cast<TickCount>(count_ticks(std::clamp(now - get_deadline(tick), Duration{}, update_age_max)));
 }
@@ -136,7 +139,8 @@ const FrameRequest& FrameSchedule::get_request() const {
 }
 
 Tick FrameSchedule::get_state_tick_max() const {
-  return std::max(subtract_saturated(next_tick_, get_request().state_lag), rendered_state_tick_);
+  return std::max({subtract_saturated(next_tick_, get_request().state_lag), rendered_state_tick_,
+                   std::min(required_state_tick_, next_tick_)});
 }
 
 void FrameSchedule::record_frame(Tick state_tick) {

@@ -33,6 +33,14 @@ class FrameSchedule {
   [[nodiscard]] const PoseSample& get_pose() const { return get_request().pose; }
   /// Returns the newest state tick that the pending frame may show. It is at least that of the previous frame.
   [[nodiscard]] Tick get_state_tick_max() const;
+  /// See StreamUpdate::required_input_sequence.
+  [[nodiscard]] InputSequence get_required_input_sequence() const {
+    return required_sequences_[next_tick_ % required_sequences_.size()];
+  }
+  /// Lets the pending frame wait for state_tick, within StreamUpdate::state_lag_min and its deadline.
+  void require_state_tick(Tick state_tick) {
+    required_state_tick_ = std::min(state_tick, subtract_saturated(next_tick_, state_lag_min_));
+  }
   /// Records that the pending tick has had a scene of state_tick. No later scene has an earlier tick or state.
   void record_frame(Tick state_tick);
   [[nodiscard]] Tick get_recorded_state_tick() const { return rendered_state_tick_; }
@@ -52,6 +60,9 @@ class FrameSchedule {
   [[nodiscard]] bool is_far_from_refresh(TimePoint now) const;
 
   std::array<FrameRequest, 32> requests_{};
+  std::array<InputSequence, 32> required_sequences_{};
+  Tick required_state_tick_ = 0;
+  std::uint8_t state_lag_min_ = 0;
   std::optional<std::uint8_t> timeline_id_;
   std::uint8_t frame_rate_ = ticks_per_second;  ///< Of the newest request.
   /// The deadline of tick origin_tick_.

@@ -243,7 +243,8 @@ StreamStatus RenderInstance::create_status(TimePoint now) {
                       .stored_report_sequence = report_receiver_.take_confirmation(),
                       .received_size = downlink_.get_received_size(),
                       .pause_ms = view.pause_ms,
-                      .is_egress_limited = view.is_parity_disabled};
+                      .is_egress_limited = view.is_parity_disabled,
+                      .stall_sum_ms = view.stall_sum_ms};
   if (now < view.drain_deadline) {
     status.drain_remaining_ms = static_cast<std::uint32_t>((view.drain_deadline - now) / 1ms);
   }

@@ -58,7 +58,8 @@ SiteStatus SiteAdmission::get_site_status(TimePoint now, bool is_overflow_join) 
                     .stalls = site_.view.stalls,
                     .stream_format = {site_.profile.frame_format, compute_codec_id(codec_name)},
                     .lateness_ms = get_lateness_ms(),
-                    .commit_tick_count = site_.view.commit_tick_count};
+                    .commit_tick_count = site_.view.commit_tick_count,
+                    .delay_sum_ms = site_.settings.is_admission_enabled ? rating_.get_delay_sum_ms() : 0};
   if (const RendererPool* pool = site_.renderer_pool) {
     status.join_load_delay_ms = pool->get_load_delay_ms(AttemptKind::join);
     status.recovery_load_delay_ms = pool->get_load_delay_ms(AttemptKind::recovery);
@@ -259,7 +260,8 @@ void SiteAdmission::regulate_load(TimePoint now, LoadSample sample) {
   }
   excuse_feed_outage(now, sample);
   update_capacity(now, sample);
-  stall_monitor_.record_poll(now, now - feed_lag_time_ < feed_settling_time ? Duration{} : sample.stall_time);
+  sample.stall_time = now - feed_lag_time_ < feed_settling_time ? Duration{} : sample.stall_time;
+  stall_monitor_.record_poll(now, sample.stall_time);
   rating_.record_sample(
       now, sample,
       stall_monitor_.is_stalling(now) || controller_.get_supply().get_measurement_time() > now - sample.interval);
@@ -343,6 +345,7 @@ void SiteAdmission::fill_view(TimePoint now, EdgeView& view) const {
   view.is_headroom_claimed = policy_.is_headroom_claimed(now);
   view.is_slow = !drain_rate_ && rating_.get_slow_cause();
   view.lateness_ms = get_lateness_ms();
+  view.stall_sum_ms = site_.settings.is_admission_enabled ? rating_.get_stall_sum_ms() : 0;
   view.is_egress_limited = egress_.is_saturated();
   view.is_parity_disabled = egress_.should_withhold_parity();
   view.has_recent_egress_limit = egress_.has_recent_limit();

@@ -154,12 +154,15 @@ struct SiteStatus {
   std::uint8_t render_latency_ms = 0;  ///< The median of its streams. See StreamStatus.
   /// How long a command of the edge, such as an attach, takes to commit and return in its feed.
   std::uint8_t commit_tick_count = 0;
+  /// The sum that lateness_ms limits, whether or not the server is slow. It includes StreamStatus::stall_sum_ms.
+  std::uint32_t delay_sum_ms = 0;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.cookie, self.clock, self.state_tick, self.feed_delay, self.unavailability, self.join_spare_count,
           self.recovery_spare_count, self.handover_unavailability, self.stalls, self.stream_format,
           Compact(self.lateness_ms), self.history_id, Compact(self.join_load_delay_ms),
-          Compact(self.recovery_load_delay_ms), self.render_latency_ms, self.commit_tick_count);
+          Compact(self.recovery_load_delay_ms), self.render_latency_ms, self.commit_tick_count,
+          Compact(self.delay_sum_ms));
   }
   static constexpr std::size_t fixed_field_count = 12;
 };

@@ -145,6 +145,10 @@ struct StreamUpdate {
   std::uint32_t received_size = 0;
   std::uint8_t tail_loss_count = 0;
   std::uint8_t head_loss_count = 0;
+  /// The frame must show this input, whose tick the client does not know yet, or 0. For it, the edge lowers the state
+  /// lag as far as state_lag_min.
+  InputSequence required_input_sequence = 0;
+  std::uint8_t state_lag_min = 0;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.send_time, self.role, self.timeline_id, self.clock_epoch, self.request, self.render_budget,
@@ -152,7 +156,8 @@ struct StreamUpdate {
           self.inputs, self.stall_report, self.feedback, self.unacknowledged_tick_count_max,
           Compact(self.bitrate_kbit_per_s), self.should_send_checksum, self.should_send_pairs,
           Compact(self.pacing_kbit_per_s), self.signature_percent, self.is_path_long, self.loss_percent,
-          self.has_surfaces, self.received_size, self.tail_loss_count, self.head_loss_count);
+          self.has_surfaces, self.received_size, self.tail_loss_count, self.head_loss_count,
+          Compact(self.required_input_sequence), self.state_lag_min);
   }
   static constexpr std::size_t fixed_field_count = 22;
 };
@@ -291,6 +296,8 @@ struct StreamStatus {
   std::uint8_t pause_ms = 0;
   /// The link that the edge's sessions share has just been saturated, so recent losses are not the radio's.
   bool is_egress_limited = false;
+  /// The StallSum of the edge process. Each pause counts with its excess over a tick.
+  std::uint32_t stall_sum_ms = 0;
 
   [[nodiscard]] bool is_preparing() const { return phase == StreamPhase::loading || phase == StreamPhase::warming_up; }
 
@@ -302,7 +309,7 @@ struct StreamStatus {
           self.has_send_backlog, self.are_paths_long, Compact(self.lateness_ms), self.phase,
           Compact(self.ready_delay_ms), self.render_latency_ms, self.has_second_rendering,
           Compact(self.drain_remaining_ms), self.stored_report_sequence, self.received_size, self.pause_ms,
-          self.is_egress_limited);
+          self.is_egress_limited, Compact(self.stall_sum_ms));
   }
   static constexpr std::size_t fixed_field_count = 20;
 };

@@ -92,32 +92,45 @@ TEST_F(SilenceDetectorTest, an_overlap_needs_no_token_and_switches_after_four_ti
   EXPECT_EQ(get_switch_silence(), 2 * missing_frame_timeout);
 }
 
-TEST_F(SilenceDetectorTest, an_evacuation_outlasts_a_stall) {
-  source.has_overlap = source.is_stall_expected = true;
-  EXPECT_EQ(answer_probe(missing_frame_timeout), SourceHealth::suspect);
+TEST_F(SilenceDetectorTest, a_source_may_be_silent_for_its_stall_sum_between_the_usual_timeout_and_450_ms) {
+  for (const bool has_overlap : {false, true}) {
+    for (const Duration stall_sum : {60ms, 120ms, 300ms, 5000ms}) {
+      detector = {};
+      hedge_allowance = BurstAllowance{damping_window};
+      source.has_overlap = has_overlap;
+      source.stall_sum = stall_sum;
+      start_silence();
+      std::ignore = answer_probe(missing_frame_timeout);
+      const Duration expected_silence =
+          std::clamp<Duration>(stall_sum, has_overlap ? 2 * missing_frame_timeout : reply_timeout, 450ms);
+      EXPECT_EQ(get_switch_silence(), expected_silence);
+      EXPECT_EQ(detector.get_deadline(), std::max(now, start_time + expected_silence - reply_timeout));
+    }
+  }
 }
 
-TEST_F(SilenceDetectorTest, a_source_that_has_returned_from_a_hedge_gets_450_ms_for_30_s) {
+TEST_F(SilenceDetectorTest, a_return_from_a_hedge_does_not_lengthen_the_timeout) {
   ASSERT_EQ(answer_probe(missing_frame_timeout), SourceHealth::silent);
   start_silence();
-  EXPECT_EQ(answer_probe(missing_frame_timeout), SourceHealth::suspect);
-  EXPECT_EQ(detector.get_deadline(), start_time + 320ms);
-  EXPECT_EQ(get_switch_silence(), 450ms);
-  start_silence();
-  now += 30s;
-  start_silence();
-  EXPECT_EQ(answer_probe(missing_frame_timeout), SourceHealth::silent);
-}
-
-TEST_F(SilenceDetectorTest, three_returns_within_2_s_restore_the_hedge) {
-  source.is_stall_expected = true;
-  for (int count = 0; count < 3; ++count) {
-    EXPECT_EQ(answer_probe(missing_frame_timeout), SourceHealth::suspect);
-    now = start_time + 300ms;
-    start_silence();
-  }
   EXPECT_EQ(answer_probe(missing_frame_timeout), SourceHealth::silent);
   EXPECT_EQ(get_switch_silence(), 130ms);
+}
+
+TEST_F(SilenceDetectorTest, silences_beyond_the_stated_stall_sum_shorten_the_timeout) {
+  source.stall_sum = 400ms;
+  for (const int expected_ms : {400, 400, 300, 130}) {
+    std::ignore = answer_probe(missing_frame_timeout);
+    EXPECT_NEAR(get_switch_silence() / 1ms, expected_ms, 5);
+    now = start_time + missing_frame_timeout + 250ms;
+    start_silence();
+  }
+  EXPECT_NEAR(detector.get_stall_sum(now, source.stall_sum) / 1ms, 980, 5);
+}
+
+TEST_F(SilenceDetectorTest, a_blackout_of_the_radio_is_no_stall_of_the_source) {
+  std::ignore = answer_probe(200ms);
+  start_silence();
+  EXPECT_EQ(detector.get_stall_sum(now, {}), Duration{});
 }
 
 TEST_F(SilenceDetectorTest, after_an_outage_the_source_has_one_timeout_and_round_trip_and_its_queue) {

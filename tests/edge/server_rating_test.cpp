@@ -108,6 +108,26 @@ TEST_F(ServerRatingTest, only_stalls_that_repeatedly_cost_frames_divert_arrivals
   EXPECT_EQ(rating.get_lateness_ms(), lateness_max_ms);
 }
 
+TEST_F(ServerRatingTest, states_its_own_stalls_without_a_limit_and_apart_from_those_of_its_network) {
+  record_samples(1s, tick_period + 25ms);
+  EXPECT_NEAR(rating.get_stall_sum_ms(), 490, 5);
+  record_samples(sample_interval, 10s);
+  EXPECT_NEAR(rating.get_stall_sum_ms(), 640, 5);
+  record_samples(3 * sample_interval, {}, 40);
+  EXPECT_NEAR(rating.get_delay_sum_ms() - rating.get_stall_sum_ms(), 100, 2);
+}
+
+TEST_F(ServerRatingTest, stays_slow_without_sessions_while_it_is_starved) {
+  record_failures(4, 100ms, 40ms);
+  for (int count = 0; count < 300; ++count) {
+    record_samples(sample_interval, 40ms);
+    record_samples(3 * sample_interval, {});
+  }
+  EXPECT_TRUE(rating.get_slow_cause());
+  record_samples(12s, {});
+  EXPECT_FALSE(rating.get_slow_cause());
+}
+
 TEST_F(ServerRatingTest, ignores_the_freezes_of_few_sessions) {
   record_samples(10s, {}, 2);
   session_count = 1000;

@@ -74,19 +74,34 @@ TEST(HedgedRecovery, players_return_to_a_restarted_server_before_they_are_overdu
   EXPECT_EQ(evaluation.get_figure("return_percent"), 0);
 }
 
-TEST(HedgedRecovery, a_network_that_has_stalled_before_moves_nobody_with_a_stall_of_300_ms) {
-  SimulatedCluster cluster = start_cluster(create_residents(10));
-  for (const Duration stall_time : {90ms, 300ms}) {
+TEST(HedgedRecovery, a_source_that_has_stalled_before_is_replaced_within_117_ms_of_its_crash) {
+  for (const bool is_network_stalled : {false, true}) {
+    SimulatedCluster cluster = start_cluster(create_residents(8));
     cluster.advance_time(2s);
-    cluster.set_datagram_filter([](const RadioDatagram& datagram) { return datagram.site_index != 0; });
-    cluster.advance_time(stall_time);
+    if (is_network_stalled) {
+      cluster.set_datagram_filter([](const RadioDatagram& datagram) { return datagram.site_index != 0; });
+    } else {
+      cluster.get_site("s1-1").stall(90ms);
+    }
+    cluster.advance_time(90ms);
     cluster.set_datagram_filter(nullptr);
+    cluster.advance_time(2s);
+    EXPECT_EQ(count_served_players(cluster, "s1-1"), player_count);
+    cluster.get_site("s1-1").crash();
+    cluster.advance_time(1500ms);
+    EXPECT_LE(cluster.evaluate_run().get_figure("recovery_max_ms").value(), 117)
+        << "is_network_stalled=" << is_network_stalled;
   }
-  cluster.advance_time(2s);
-  EXPECT_EQ(count_served_players(cluster, "s1-1"), player_count);
-  cluster.get_site("s1-1").crash();
-  cluster.advance_time(600ms);
-  EXPECT_EQ(count_served_players(cluster, "s1-1"), 0);
+}
+
+TEST(HedgedRecovery, a_source_that_keeps_pausing_moves_nobody_with_a_pause_of_300_ms) {
+  Scenario scenario = create_residents(10);
+  scenario.node_stalls = {{FaultTarget::edge_site, 0, 1, 8, 0.7, 0.06}};
+  SimulatedCluster cluster = start_cluster(scenario);
+  cluster.advance_time(8s);
+  cluster.get_site("s1-1").stall(300ms);
+  cluster.run_to_end();
+  EXPECT_EQ(cluster.evaluate_run().get_figure("ungated_switch_count"), 0);
 }
 
 TEST(HedgedRecovery, a_pause_of_up_to_100_ms_causes_no_switch_and_leaves_no_instance) {

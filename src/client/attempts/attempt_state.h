@@ -11,6 +11,7 @@
 
 #include <variant>
 
+#include "client/attempts/handover_planner.h"
 #include "client/sites/destination_probe.h"
 
 namespace twinrender::attempt_state {
@@ -23,7 +24,7 @@ struct Idle {
 /// Waits for the status of a handover's destination, and gives up at the deadline.
 struct Probing {
   TimePoint deadline;
-  Departure departure{};
+  HandoverPlan plan;
   DestinationProbe probe;
 };
 

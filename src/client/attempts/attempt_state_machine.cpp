@@ -4,6 +4,8 @@
 #include "client/attempts/source_monitor.h"
 #include "client/playout/join_delay.h"
 #include "client/session/handshake.h"
+#include "client/sites/lateness_penalty.h"
+#include "client/sites/server_choice.h"
 #include "client/sites/site_directory.h"
 #include "client/sites/state_age.h"
 #include "protocol/incarnation_order.h"
@@ -233,7 +235,7 @@ void AttemptStateMachine::advance_from(TimePoint now, Idle& state) {
   state.deadline = std::min(now + selection_interval, reporter_.get_deadline());
   if (const std::optional<HandoverPlan> plan = planner_.plan_handover(now, get_handover_conditions(now))) {
     state_ = Probing{
-        now + attempt_timeout, plan->departure,
+        now + attempt_timeout, *plan,
         DestinationProbe(now, context_.selector, plan->site_position, context_.settings.credentials.token.session_id,
                          source_->get_round_trip(), context_.last_handshake_tag)};
   }
@@ -241,10 +243,15 @@ void AttemptStateMachine::advance_from(TimePoint now, Idle& state) {
 
 HandoverConditions AttemptStateMachine::get_handover_conditions(TimePoint now) const {
   const StreamStatus& status = source_->get_status();
+  const Duration stall_sum = detector_.get_silence().get_stall_sum(now, status.stall_sum_ms * 1ms);
+  // Stalls justify a farther site only if the playout delay does not cover them.
+  const bool is_freezing =
+      is_starved(stall_sum) && detector_.get_silence().get_stall_sum(now, {}) > site_lateness_tolerance_ms * 1ms;
   return {.should_leave = status.should_leave,
-          .should_evacuate = status.should_evacuate,
-          .lateness_ms = status.lateness_ms,
+          .should_evacuate = status.should_evacuate || is_freezing,
+          .lateness_ms = is_freezing ? lateness_max_ms : status.lateness_ms,
           .drain_remaining_time = status.drain_remaining_ms * 1ms,
+          .stall_sum = stall_sum,
           .is_feed_slow = source_->has_slow_feed() && !detector_.is_lag_shared(now),
           .can_carry_twin = context_.rate.get_budget().can_carry_twin,
           .is_display_paused = is_display_paused(now),
@@ -253,19 +260,38 @@ HandoverConditions AttemptStateMachine::get_handover_conditions(TimePoint now) c
 
 void AttemptStateMachine::advance_from(TimePoint now, Probing& state) {
   // A player who must leave passes the sites of a failed district before the first of them is proposed again.
-  const bool is_site_silent =
-      state.departure != Departure::none && state.probe.is_site_silent(now, reply_timeout + source_->get_round_trip());
+  const bool is_site_silent = state.plan.departure != Departure::none &&
+                              state.probe.is_site_silent(now, reply_timeout + source_->get_round_trip());
   if (!state.probe.is_complete(now) && now < state.deadline && !is_site_silent) {
     state.probe.send_probes(now, [&](const Candidate& server) { send_handshake(now, context_, server, {}); });
-  } else if (planner_.get_departure(now, get_handover_conditions(now)) < state.departure) {
+  } else if (planner_.get_departure(now, get_handover_conditions(now)) < state.plan.departure) {
     state_ = Idle{now + selection_interval};
+  } else if (state.plan.needs_healthy_sibling) {
+    const HandoverConditions conditions = get_handover_conditions(now);
+    const Candidate* sibling = state.probe.find_healthy_sibling(conditions.stall_sum, conditions.lateness_ms);
+    if (planner_.try_confirm_sibling(now, sibling != nullptr)) {
+      start_attempt(now, AttemptKind::handover, *sibling);
+      attempt_->summary.reason = AttemptReason::source_slow;
+    } else {
+      state_ = Idle{now + selection_interval};
+    }
   } else if (const Candidate* destination = state.probe.choose_destination(now, context_.selector)) {
-    start_attempt(now, AttemptKind::handover, *destination);
-  } else if (is_site_silent || state.departure == Departure::forced) {
+    const Duration stall_sum = get_handover_conditions(now).stall_sum;
+    if (state.plan.departure != Departure::evacuation || !is_starved(stall_sum)) {
+      start_attempt(now, AttemptKind::handover, *destination);
+    } else if (is_starved(stall_sum, get_delay_sum(*destination->status))) {
+      start_attempt(now, AttemptKind::handover, *destination);
+      attempt_->summary.reason = AttemptReason::source_slow;
+    } else {
+      // An empty server loses no frames, however much it stalls.
+      context_.selector.record_lateness(now, destination->site.id, lateness_max_ms);
+      state_ = Idle{now + status_lifetime};
+    }
+  } else if (is_site_silent || state.plan.departure == Departure::forced) {
     state_ = Idle{};
   } else {
     // When all nearby servers are slow, their players must not add many probes to their load.
-    state_ = Idle{now + (state.departure == Departure::evacuation ? status_lifetime : selection_interval)};
+    state_ = Idle{now + (state.plan.departure == Departure::evacuation ? status_lifetime : selection_interval)};
   }
 }
 
@@ -295,7 +321,8 @@ void AttemptStateMachine::advance_from(TimePoint now, Matching& state) {
     fail_attempt(now, *reason);
   } else if (is_replacing_source()) {
     enter_twin_state(now);
-  } else if (context_.rate.get_budget().should_cancel_twin && !source_->get_status().should_evacuate) {
+  } else if (context_.rate.get_budget().should_cancel_twin && !source_->get_status().should_evacuate &&
+             attempt_->summary.reason != AttemptReason::source_slow) {
     // The stalls of a slow source look like a queue on the link, so they cancel no evacuation.
     fail_attempt(now, AttemptReason::link_congested);
   } else if (now - attempt_->start_time > lossy_twin_timeout && is_twin_lossy()) {
@@ -652,7 +679,7 @@ void AttemptStateMachine::switch_to_twin(TimePoint now, TimePoint display_time, 
     source_->send_repeatedly(StreamRelease{});
   }
   record_completed_attempt(now, context_.selector, source_.get(), is_comparison ? SourceHealth::healthy : health_,
-                           *attempt->twin);
+                           *attempt);
   source_ = std::move(attempt->twin);
   reporter_.report_switch({attempt->start_time, std::move(summary)}, display_time);
   state_ = Idle{};

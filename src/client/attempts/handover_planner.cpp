@@ -1,5 +1,8 @@
 #include "client/attempts/handover_planner.h"
 
+#include "client/api/client_settings.h"
+#include "client/sites/lateness_penalty.h"
+
 namespace twinrender {
 namespace {
 
@@ -41,6 +44,15 @@ void HandoverPlanner::follow_drain_deadline(TimePoint now, const HandoverConditi
   }
 }
 
+bool HandoverPlanner::try_confirm_sibling(TimePoint now, bool is_sibling_healthy) {
+  if (!is_sibling_healthy) {
+    sibling_probe_time_ = now + failure_penalty;
+  }
+  const bool should_start = is_sibling_healthy && has_healthy_sibling_;
+  has_healthy_sibling_ = is_sibling_healthy && !should_start;
+  return should_start;
+}
+
 std::optional<HandoverPlan> HandoverPlanner::plan_handover(TimePoint now, const HandoverConditions& conditions) {
   follow_drain_deadline(now, conditions);
   const Departure departure = get_departure(now, conditions);
@@ -55,6 +67,16 @@ std::optional<HandoverPlan> HandoverPlanner::plan_handover(TimePoint now, const 
       plan = find_destination(now, departure, conditions.lateness_ms);
     }
   }
+  if (plan || !may_leave || !is_starved(conditions.stall_sum)) {
+    has_healthy_sibling_ = false;
+  } else if (now >= sibling_probe_time_) {
+    if (const std::optional<GeoPosition> position = selector_.propose_sibling_handover(now)) {
+      plan = {.site_position = *position, .needs_healthy_sibling = true};
+    }
+    if (plan && !has_healthy_sibling_) {
+      return plan;
+    }
+  }
   const bool is_leaving = plan || selector_.is_leaving_cell(now);
   if (!is_leaving) {
     announcement_time_ = now + selection_interval;
@@ -62,8 +84,11 @@ std::optional<HandoverPlan> HandoverPlanner::plan_handover(TimePoint now, const 
     announcement_time_ = now;
   }
   is_handover_announced_ = may_leave && is_leaving && now - announcement_time_ < announcement_timeout;
+  // Added lead protects only the frames that are requested from then on, and a starved source stalls meanwhile.
+  const Duration announcement_lead =
+      freeze_window_lead + (is_starved(conditions.stall_sum) ? latency_budget_max : Duration{});
   // A slow feed may soon be too old for the gate.
-  const bool is_due = conditions.is_feed_slow || now - announcement_time_ >= freeze_window_lead;
+  const bool is_due = conditions.is_feed_slow || now - announcement_time_ >= announcement_lead;
   return is_due && !conditions.is_settling ? plan : std::nullopt;
 }
 

@@ -14,6 +14,7 @@ struct HandoverConditions {
   std::uint16_t lateness_ms = 0;
   Duration drain_remaining_time{};
 
+  Duration stall_sum{};       ///< See SilenceDetector::get_stall_sum().
   bool is_feed_slow = false;  ///< The source's feed is slow, and other servers' feeds are not known to be.
   bool can_carry_twin = true;
   bool is_display_paused = false;
@@ -23,6 +24,8 @@ struct HandoverConditions {
 struct HandoverPlan {
   GeoPosition site_position;
   Departure departure{};
+  /// The source is starved, so the handover takes place only if a sibling is healthy.
+  bool needs_healthy_sibling = false;
 };
 
 /// Decides when a handover starts, and announces it first, so that its slack is in place throughout its freeze window.
@@ -34,6 +37,9 @@ class HandoverPlanner {
   void record_wakeup(TimePoint now);
   /// Returns the handover to start now, if any. Call it once per selection_interval while no attempt runs.
   [[nodiscard]] std::optional<HandoverPlan> plan_handover(TimePoint now, const HandoverConditions& conditions);
+  /// Call it when the probes for a plan with needs_healthy_sibling end. Returns true if the handover may start. It is
+  /// announced only once a sibling is known to be healthy, so servers that all stall cost only the probes.
+  [[nodiscard]] bool try_confirm_sibling(TimePoint now, bool is_sibling_healthy);
   [[nodiscard]] Departure get_departure(TimePoint now, const HandoverConditions& conditions) const;
   /// Returns when the device's last stall or suspension ended.
   [[nodiscard]] TimePoint get_device_stall_time() const { return device_stall_time_; }
@@ -48,7 +54,9 @@ class HandoverPlanner {
 
   SiteSelector& selector_;
   bool is_handover_announced_ = false;
-  Duration backoff_end_remaining_time_{};  ///< The drain_remaining_time at which the backoff ends next.
+  bool has_healthy_sibling_ = false;
+  TimePoint sibling_probe_time_ = distant_past;  ///< When the siblings may be probed again.
+  Duration backoff_end_remaining_time_{};        ///< The drain_remaining_time at which the backoff ends next.
   TimePoint announcement_time_ = distant_past;
   TimePoint wakeup_time_ = distant_past;
   TimePoint device_stall_time_ = distant_past;

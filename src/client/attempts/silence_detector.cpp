@@ -1,5 +1,7 @@
 #include "client/attempts/silence_detector.h"
 
+#include <utility>
+
 namespace twinrender {
 namespace {
 
@@ -25,10 +27,11 @@ void SilenceDetector::record_twin_datagram(TimePoint now, Duration round_trip) {
 
 SourceHealth SilenceDetector::assess_health(TimePoint now, const SourceSample& source,
                                             BurstAllowance& hedge_allowance) {
-  suspicion_time_ = source.activity_time + missing_frame_timeout;
+  const TimePoint previous_suspicion_time =
+      std::exchange(suspicion_time_, source.activity_time + missing_frame_timeout);
   if (witness_ && witness_->time < suspicion_time_) {
     if (witness_->is_radio_clear) {
-      *std::shift_left(return_times_.begin(), return_times_.end(), 1) = now;
+      silence_sum_.add_stall(now, std::min(now - previous_suspicion_time, attempt_timeout));
     }
     witness_.reset();
   }
@@ -37,15 +40,13 @@ SourceHealth SilenceDetector::assess_health(TimePoint now, const SourceSample& s
     return now < suspicion_time_ ? SourceHealth::healthy : SourceHealth::suspect;
   }
   const TimePoint failure_time = get_failure_time(source, *witness_);
-  // Another stall is far likelier than a crash, but a source that hardly runs between its stalls is not worth the wait.
-  const bool is_stall_expected = source.is_stall_expected || now - return_times_.back() < damping_window;
-  const bool should_outwait = is_stall_expected && !source.is_asked_to_leave && !is_source_stalling(now);
-  // A handover, also one that a pausing edge has only asked for, waits for the gate through the expected stalls.
-  const bool is_handover_due = source.has_overlap || (source.is_asked_to_leave && source.has_stated_pauses);
-  const bool is_crash_likely =
-      witness_->is_radio_clear && !witness_->is_server_alive && !(is_handover_due ? is_stall_expected : should_outwait);
-  switch_time_ = std::max(failure_time, source.activity_time + (should_outwait ? attempt_timeout : stall_timeout));
-  const TimePoint hedge_time = is_crash_likely ? witness_->time : std::max(failure_time, switch_time_ - reply_timeout);
+  // Silences that the stated stalls do not explain have another cause, which waiting does not end.
+  const Duration unexplained_sum = get_stall_sum(now, source.stall_sum) - source.stall_sum;
+  const TimePoint stall_end_time = source.activity_time + std::min(source.stall_sum - unexplained_sum, attempt_timeout);
+  const bool is_crash_likely = witness_->is_radio_clear && !witness_->is_server_alive;
+  switch_time_ = std::max({failure_time, source.activity_time + stall_timeout, stall_end_time});
+  const TimePoint hedge_time = is_crash_likely ? std::max(witness_->time, stall_end_time - reply_timeout)
+                                               : std::max(failure_time, switch_time_ - reply_timeout);
   // A hedge costs an admission and two commands in the log, so it has the rate limit of handovers.
   const Duration token = damping_window / AttemptLimiter::attempt_count_max;
   if (now >= hedge_time && now < switch_time_ && !source.has_overlap && !witness_->has_hedge_token &&
@@ -55,7 +56,8 @@ SourceHealth SilenceDetector::assess_health(TimePoint now, const SourceSample& s
   }
   const bool may_hedge = source.has_overlap || witness_->has_hedge_token;
   if (may_hedge && is_crash_likely) {
-    switch_time_ = source.activity_time + (source.has_overlap ? 2 * missing_frame_timeout : reply_timeout);
+    switch_time_ = std::max(source.activity_time + (source.has_overlap ? 2 * missing_frame_timeout : reply_timeout),
+                            stall_end_time);
   }
   deadline_ = may_hedge || now < hedge_time ? hedge_time : switch_time_;
   return now >= deadline_ ? SourceHealth::silent : SourceHealth::suspect;

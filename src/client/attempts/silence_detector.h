@@ -1,20 +1,20 @@
 #pragma once
 
-#include <array>
 #include <optional>
 
 #include "client/attempts/source_health.h"
 #include "client/sites/attempt_limiter.h"
 #include "client/sites/probe_scheduler.h"
 #include "protocol/burst_allowance.h"
+#include "protocol/stall_sum.h"
 
 namespace twinrender {
 
 /// Decides when a silent source's replacement is requested, and when it is displayed. A silence counts only once a
 /// witness, which is a probed server or a twin, shows that the radio works. A request before the switch time is a
-/// hedge, which the source's return cancels. Both times are earliest if the first round of probes shows a crash,
-/// and latest if the source is known to stall.
-/// See journal/hedged-recovery.md.
+/// hedge, which the source's return cancels. Both times are earliest if the first round of probes shows a crash.
+/// A source may also be silent for the StallSum that it states, less the silences that this sum does not explain.
+/// See journal/hedged-recovery.md and journal/starved-servers.md.
 class SilenceDetector {
  public:
   /// round_trip includes queues.
@@ -27,11 +27,9 @@ class SilenceDetector {
   [[nodiscard]] TimePoint get_deadline() const { return deadline_; }
   /// Returns the time until which a silent source may still return.
   [[nodiscard]] TimePoint get_switch_time() const { return switch_time_; }
-  /// True while the source keeps returning from silences in which other servers answer. Its edge cannot see those of
-  /// its network.
-  [[nodiscard]] bool is_source_stalling(TimePoint now) const {
-    return return_times_.back() - return_times_.front() < recovery_deadline &&
-           now - return_times_.back() < recovery_deadline;
+  /// Returns stated_sum, or the sum of the source's silences if that is larger. Its edge cannot see its network stall.
+  [[nodiscard]] Duration get_stall_sum(TimePoint now, Duration stated_sum) const {
+    return std::max(stated_sum, silence_sum_.get_sum(now));
   }
   [[nodiscard]] bool has_witness() const { return witness_.has_value(); }
 
@@ -52,8 +50,8 @@ class SilenceDetector {
 
   TimePoint suspicion_time_ = never;
   std::optional<Witness> witness_;
-  /// When the source ended its last silences that had looked like a crash, oldest first.
-  std::array<TimePoint, 3> return_times_{distant_past, distant_past, distant_past};
+  /// Of the silences that had looked like a crash, each from its suspicion on.
+  StallSum silence_sum_;
   TimePoint deadline_ = never;
   TimePoint switch_time_ = distant_past;
 };

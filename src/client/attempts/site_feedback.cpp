@@ -31,7 +31,8 @@ void record_failed_attempt(TimePoint now, SiteSelector& selector, const Attempt&
 }
 
 void record_completed_attempt(TimePoint now, SiteSelector& selector, const Stream* source, SourceHealth source_health,
-                              const Stream& twin) {
+                              const Attempt& attempt) {
+  const Stream& twin = *attempt.twin;
   selector.record_switch(now, twin.get_site().id, source_health > SourceHealth::suspect);
   if (source == nullptr || source->get_site().id == twin.get_site().id) {
     return;
@@ -42,7 +43,7 @@ void record_completed_attempt(TimePoint now, SiteSelector& selector, const Strea
     selector.get_limiter().record_failure(now);
   } else if (source_health == SourceHealth::silent) {
     selector.add_penalty(now, source->get_site().id, failure_penalty);
-  } else if (source->get_status().should_evacuate) {
+  } else if (source->get_status().should_evacuate || attempt.summary.reason == AttemptReason::source_slow) {
     // A server that is slow only under load looks healthy once it is empty, so each evacuation doubles the absence.
     selector.add_penalty(now, source->get_site().id, lasting_failure_penalty);
   }

@@ -11,6 +11,6 @@ void record_failed_attempt(TimePoint now, SiteSelector& selector, const Attempt&
                            AttemptReason reason, std::optional<Duration> refusal_delay);
 /// Records the switch from source, which is null for a join, to twin.
 void record_completed_attempt(TimePoint now, SiteSelector& selector, const Stream* source, SourceHealth source_health,
-                              const Stream& twin);
+                              const Attempt& attempt);
 
 }  // namespace twinrender

@@ -29,10 +29,8 @@ struct SourceSample {
   Tick timely_tick = 0;
   /// False while the device's requests, display or decoder explain a lack of frames.
   bool is_frame_expected = false;
-  bool has_overlap = false;        ///< A handover has requested its twin.
-  bool is_stall_expected = false;  ///< The edge has stated that it is slow, or that it or its network stalls.
-  bool is_asked_to_leave = false;  ///< The edge is slow, and has asked the session to leave.
-  bool has_stated_pauses = false;  ///< Its process pauses, which a limit of its link does not cause.
+  bool has_overlap = false;  ///< A handover has requested its twin.
+  Duration stall_sum{};      ///< See StreamStatus::stall_sum_ms.
 };
 
 }  // namespace twinrender

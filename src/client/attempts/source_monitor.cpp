@@ -45,10 +45,7 @@ SourceHealth assess_source_health(TimePoint now, FailureDetector& detector, cons
        .is_frame_expected = context.requested_tick > feedback.decoded_tick && !is_display_paused &&
                             feedback.failed_tick <= feedback.decoded_tick,
        .has_overlap = has_overlap,
-       // A single stall adds at most a third of the tolerance.
-       .is_stall_expected = status.should_evacuate || status.lateness_ms > site_lateness_tolerance_ms / 3,
-       .is_asked_to_leave = status.should_evacuate,
-       .has_stated_pauses = status.pause_ms > 0},
+       .stall_sum = status.stall_sum_ms * 1ms},
       get_status_tick(now, context.timeline, status));
 }
 

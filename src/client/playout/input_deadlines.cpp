@@ -4,6 +4,8 @@ namespace twinrender {
 namespace {
 
 constexpr int wait_sample_count = 8;
+/// An input that is later than this has waited for the join or for a failover.
+constexpr TickCount late_tick_count_max = 4;
 
 }  // namespace
 
@@ -24,10 +26,10 @@ void InputDeadlines::record_status(const StreamStatus& status, const Presentatio
     const InputSequence index = input.sequence - status.first_acknowledged_sequence;
     if (!input.tick && index < status.acknowledged_ticks.size() && timeline.is_started()) {
       input.tick = status.acknowledged_ticks[static_cast<std::size_t>(index)];
-      // An input that has waited for the join or for a failover says little about the next ones.
       const Duration wait_time = timeline.get_seal_time(*input.tick) - input.send_time - input.transit_time;
       mean_wait_time_ +=
-          (std::clamp<Duration>(wait_time, -tick_period, 4 * tick_period) - mean_wait_time_) / wait_sample_count;
+          (std::clamp<Duration>(wait_time, -tick_period, get_tick_duration(late_tick_count_max)) - mean_wait_time_) /
+          wait_sample_count;
     }
   }
 }
@@ -42,6 +44,17 @@ Tick InputDeadlines::update_required_tick(TimePoint creation_time, const Present
   }
   std::erase_if(inputs_, [&](const Input& input) { return input.tick && input.creation_time < creation_time; });
   return tick;
+}
+
+InputSequence InputDeadlines::get_required_sequence(TimePoint creation_time) const {
+  InputSequence sequence = 0;
+  for (const Input& input : inputs_) {
+    if (!input.tick && input.creation_time < creation_time &&
+        creation_time - input.creation_time < get_tick_duration(late_tick_count_max)) {
+      sequence = input.sequence;
+    }
+  }
+  return sequence;
 }
 
 }  // namespace twinrender

@@ -7,7 +7,8 @@ namespace twinrender {
 
 /// Bounds the latency of each input, whatever the state lag is: the last frame that is displayed within the bound gets
 /// a state that includes the input. Only that frame and the next few, which keep its state, have less slack. That frame
-/// is usually requested before the acknowledgement, so the input's tick is predicted. See journal/input-deadlines.md.
+/// is usually requested before the acknowledgement, so the input's tick is predicted, and the edge corrects a
+/// prediction that is too early. See journal/input-deadlines.md.
 class InputDeadlines {
  public:
   /// transit_time is the source's state transit time. An input takes about as long in the other direction.
@@ -18,6 +19,8 @@ class InputDeadlines {
 
   /// Returns the least state tick that includes every input from before creation_time, or 0 if there is none.
   [[nodiscard]] Tick update_required_tick(TimePoint creation_time, const PresentationTimeline& timeline);
+  /// Returns the newest unacknowledged input from before creation_time, or 0 if there is none or it is far overdue.
+  [[nodiscard]] InputSequence get_required_sequence(TimePoint creation_time) const;
 
  private:
   struct Input {

@@ -129,17 +129,24 @@ PlayoutConditions FrameRequester::update_conditions(TimePoint now) {
   return conditions;
 }
 
-FrameRequest FrameRequester::create_request(TimePoint now, const RequestTiming& timing) {
+void FrameRequester::fill_request(TimePoint now, const RequestTiming& timing, StreamUpdate& update) {
   const PresentationTimeline& timeline = context_.timeline;
   const Tick tick = context_.requested_tick;
   const TimePoint display_time = timeline.get_arrival_deadline(tick) + timeline.get_latch_time();
-  const Tick input_tick =
-      context_.input_deadlines.update_required_tick(display_time + tick_period - timing.input_latency_max, timeline);
+  const TimePoint input_time = display_time + tick_period - timing.input_latency_max;
+  const Tick input_tick = context_.input_deadlines.update_required_tick(input_time, timeline);
   const Tick state_tick = std::clamp(input_tick, subtract_saturated(tick, timing.state_lag),
                                      subtract_saturated(tick, timing.state_lag_min));
   // The state tick never decreases, so the lag rises by at most 1 per tick.
   requested_state_tick_ = std::clamp(requested_state_tick_, state_tick, tick);
-  return {tick, static_cast<std::uint8_t>(tick - requested_state_tick_), poses_.assign_pose(now, tick, display_time)};
+  update.request = {tick, static_cast<std::uint8_t>(tick - requested_state_tick_),
+                    poses_.assign_pose(now, tick, display_time)};
+  // On a slow uplink, most ticks have no update that could name the input.
+  if (const InputSequence sequence = context_.input_deadlines.get_required_sequence(input_time);
+      sequence != 0 && update.request.state_lag > timing.state_lag_min && context_.uplink.get_update_interval() == 1) {
+    update.required_input_sequence = sequence;
+    update.state_lag_min = static_cast<std::uint8_t>(timing.state_lag_min);
+  }
 }
 
 void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
@@ -152,7 +159,7 @@ void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
     ++pause_count_;
   }
   update.timeline_id = timeline_id_ + pause_count_;
-  update.request = create_request(now, timing);
+  fill_request(now, timing, update);
   update.clock_epoch = static_cast<std::uint8_t>(context_.timeline.get_clock_epoch());
   const ByteBudget& budget = context_.rate.get_budget();
   update.frame_rate = budget.frame_rate;

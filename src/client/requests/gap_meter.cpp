@@ -81,7 +81,10 @@ Duration GapMeter::measure_delay(const ClientContext& context, const Stream& sou
   const FrameRequest& request = sent.request;
   // The estimate follows a delay that builds up gradually, but too late for the frames that were requested before.
   const Duration round_trip_rise = std::max(source.get_response_time() - sent.round_trip, Duration{});
-  const Duration delay = arrival.time - get_earliest_arrival(context.timeline, source, sent) + round_trip_rise;
+  // The edge may have waited for a later state, which has an input.
+  SentRequest rendered = sent;
+  rendered.request.state_lag = std::min<TickCount>(request.state_lag, request.tick - arrival.state_tick);
+  const Duration delay = arrival.time - get_earliest_arrival(context.timeline, source, rendered) + round_trip_rise;
   // The edge has spent the slack on waiting for its feed, and then predicted the state.
   const bool has_waited = arrival.state_tick + request.state_lag < request.tick &&
                           arrival.time <= context.timeline.get_arrival_deadline(request.tick);

@@ -4,6 +4,13 @@
 #include "client/sites/server_choice.h"
 
 namespace twinrender {
+namespace {
+
+bool accepts_handovers(const Candidate& server) {
+  return server.status && !server.status->unavailability && !server.status->handover_unavailability;
+}
+
+}  // namespace
 
 DestinationProbe::DestinationProbe(TimePoint now, const SiteSelector& selector, GeoPosition site_position,
                                    SessionId session_id, Duration expected_round_trip, std::uint32_t& last_tag)
@@ -33,9 +40,7 @@ const Candidate* DestinationProbe::choose_destination(TimePoint now, SiteSelecto
   std::vector<const Candidate*> unavailable;
   for (std::size_t rank = 0; rank < scheduler_.get_site_count(); ++rank) {
     const Candidate& server = scheduler_.get_candidate(rank);
-    const std::optional<SiteStatus>& status = server.status;
-    (status && !status->unavailability && !status->handover_unavailability ? available : unavailable)
-        .push_back(&server);
+    (accepts_handovers(server) ? available : unavailable).push_back(&server);
   }
   if (!available.empty()) {
     const Candidate& destination = choose_server(available, session_id_, AttemptKind::handover);
@@ -48,6 +53,21 @@ const Candidate* DestinationProbe::choose_destination(TimePoint now, SiteSelecto
     selector.record_refusal(now, server->site.id, failure_penalty);
   }
   return nullptr;
+}
+
+const Candidate* DestinationProbe::find_healthy_sibling(Duration source_stall_sum,
+                                                        std::uint16_t source_lateness_ms) const {
+  std::vector<const Candidate*> siblings;
+  for (std::size_t rank = 0; rank < scheduler_.get_site_count(); ++rank) {
+    const Candidate& server = scheduler_.get_candidate(rank);
+    if (const std::optional<SiteStatus>& status = server.status;
+        accepts_handovers(server) && status->join_spare_count > 0 &&
+        is_starved(source_stall_sum, get_delay_sum(*status)) &&
+        get_lateness_penalty_m(status->lateness_ms, source_lateness_ms) == 0) {
+      siblings.push_back(&server);
+    }
+  }
+  return siblings.empty() ? nullptr : &choose_server(siblings, session_id_, AttemptKind::handover);
 }
 
 }  // namespace twinrender

@@ -27,6 +27,9 @@ class DestinationProbe {
   }
   /// Returns the server to ask, or null after it has recorded in selector why none suits.
   [[nodiscard]] const Candidate* choose_destination(TimePoint now, SiteSelector& selector) const;
+  /// Returns a server with room beside which a source with these figures is starved, or null.
+  [[nodiscard]] const Candidate* find_healthy_sibling(Duration source_stall_sum,
+                                                      std::uint16_t source_lateness_ms) const;
 
  private:
   ProbeScheduler scheduler_;

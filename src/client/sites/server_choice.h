@@ -6,6 +6,8 @@
 
 namespace twinrender {
 
+/// See SiteStatus::delay_sum_ms.
+[[nodiscard]] Duration get_delay_sum(const SiteStatus& status);
 [[nodiscard]] std::uint32_t get_reported_spare_count(const SiteStatus& status, AttemptKind kind);
 
 /// Chooses among the probed servers of one site, in proportion to their spare capacity, discounted by their lateness.

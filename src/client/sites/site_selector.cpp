@@ -203,6 +203,16 @@ std::optional<SiteDescriptor> SiteSelector::propose_handover(TimePoint now, Depa
   return best_site ? std::optional(*best_site) : std::nullopt;
 }
 
+std::optional<GeoPosition> SiteSelector::propose_sibling_handover(TimePoint now) const {
+  const SiteDescriptor* source = serving_server_id_ ? find_server(*serving_server_id_) : nullptr;
+  const auto is_available_sibling = [&](const SiteDescriptor& server) {
+    return server.position == source->position && can_be_destination(now, server.id);
+  };
+  const bool has_destination =
+      source != nullptr && limiter_.is_attempt_allowed(now, true) && std::ranges::any_of(*sites_, is_available_sibling);
+  return has_destination ? std::optional(source->position) : std::nullopt;
+}
+
 SiteList SiteSelector::rank_servers(TimePoint now, GeoPosition site_position, SessionId session_id) const {
   std::vector<std::tuple<bool, double, const SiteDescriptor*>> ranking;
   for (const SiteDescriptor& server : *sites_) {

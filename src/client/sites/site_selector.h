@@ -77,6 +77,8 @@ class SiteSelector {
   /// asking the one that has waited longest for its turn.
   [[nodiscard]] std::optional<SiteDescriptor> propose_handover(TimePoint now, Departure departure = Departure::none,
                                                                std::uint16_t source_lateness_ms = 0) const;
+  /// Returns the serving site's position if another of its servers can be the destination of a handover.
+  [[nodiscard]] std::optional<GeoPosition> propose_sibling_handover(TimePoint now) const;
   /// Returns one server for each of up to count_max sites, best first and regardless of penalties, for a join or a
   /// recovery. It is empty before the first position.
   [[nodiscard]] SiteList rank_sites(std::size_t count_max) const;

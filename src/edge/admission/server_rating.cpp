@@ -5,8 +5,6 @@
 namespace twinrender {
 namespace {
 
-/// About the time for which a rider stays on a server.
-constexpr Duration time_constant = 20s;
 /// Exceeds the 10 s within which a handover back counts as a return. Four relapses double it.
 constexpr Duration hold_time_min = 12s;
 constexpr int hold_time_ratio_max = 16;
@@ -15,17 +13,20 @@ constexpr int hold_time_ratio_max = 16;
 
 void ServerRating::record_sample(TimePoint now, const LoadSample& sample, bool is_throttled) {
   const std::optional<SlowCause> failure = find_delivery_failure(sample);
-  const double decay = to_seconds(time_constant) / to_seconds(time_constant + sample.interval);
+  const double decay = to_seconds(StallSum::time_constant) / to_seconds(StallSum::time_constant + sample.interval);
   score_ = std::min(decay * score_ + (failure ? 1 : 0), 2 * slow_score);
-  // More playout delay may cover a stall, so this evidence only justifies the choice of a sibling. One pause must not
-  // outweigh several.
-  constexpr auto lateness_max = site_lateness_tolerance_ms * 1ms;
-  // The least playout delay covers a stall of one tick.
-  const Duration delay = std::max(sample.stall_time - tick_period, sample.network_stall_time);
-  const Duration added_delay = std::clamp<Duration>(delay, failure ? tick_period : Duration{}, lateness_max / 3);
-  lateness_ = std::min<Duration>(from_seconds(decay * to_seconds(lateness_)) + added_delay, lateness_max);
+  // The least playout delay covers a stall of one tick. One pause of any length stays within the tolerance.
+  const Duration length_max = site_lateness_tolerance_ms * 1ms;
+  const Duration stall_length = std::min(sample.stall_time - tick_period, length_max);
+  stall_sum_.add_stall(now, stall_length);
+  // The radios of a few sessions may explain a stall of the network, so it counts less.
+  delay_sum_.add_stall(now, std::max({stall_length, std::min(sample.network_stall_time, length_max / 3),
+                                      failure ? tick_period : Duration{}}));
+  sample_time_ = now;
 
-  if (is_throttled || (failure && score_ >= slow_score)) {
+  // A starved server loses no frames once its sessions have left.
+  const bool is_still_starved = slow_cause_ && stall_length > Duration{} && stall_sum_.get_sum(now) > 3 * length_max;
+  if (is_throttled || is_still_starved || (failure && score_ >= slow_score)) {
     if (!slow_cause_) {
       slow_cause_ = failure.value_or(SlowCause::stalls);
       ++slow_period_count_;
@@ -41,7 +42,8 @@ void ServerRating::record_sample(TimePoint now, const LoadSample& sample, bool i
 }
 
 std::uint16_t ServerRating::get_lateness_ms() const {
-  return slow_cause_ ? lateness_max_ms : static_cast<std::uint16_t>(lateness_ / 1ms);
+  // More playout delay may cover a stall, so that evidence only justifies the choice of a sibling.
+  return slow_cause_ ? lateness_max_ms : std::min<std::uint32_t>(get_delay_sum_ms(), site_lateness_tolerance_ms);
 }
 
 }  // namespace twinrender

@@ -1,11 +1,12 @@
 #pragma once
 
 #include "edge/admission/delivery_failure.h"
+#include "protocol/stall_sum.h"
 
 namespace twinrender {
 
-/// What an edge tells arrivals about its recent deadline margin, so that they prefer other servers. It affects no
-/// session of the edge itself. See journal/slow-servers.md.
+/// What an edge tells clients about its recent stalls and deadline margin, so that they prefer other servers. See
+/// journal/slow-servers.md.
 class ServerRating {
  public:
   /// From this score on, the server is slow. A single pause of any length stays below it.
@@ -21,10 +22,16 @@ class ServerRating {
   [[nodiscard]] std::uint64_t get_slow_period_count() const { return slow_period_count_; }
   /// See SiteStatus::lateness_ms.
   [[nodiscard]] std::uint16_t get_lateness_ms() const;
+  /// See SiteStatus::delay_sum_ms.
+  [[nodiscard]] std::uint32_t get_delay_sum_ms() const { return delay_sum_.get_sum(sample_time_) / 1ms; }
+  /// See StreamStatus::stall_sum_ms.
+  [[nodiscard]] std::uint32_t get_stall_sum_ms() const { return stall_sum_.get_sum(sample_time_) / 1ms; }
 
  private:
   double score_ = 0;
-  Duration lateness_{};
+  StallSum stall_sum_;
+  StallSum delay_sum_;
+  TimePoint sample_time_;
   std::optional<SlowCause> slow_cause_;
   std::uint64_t slow_period_count_ = 0;
   /// When the server was last found slow, and how long it stays so.
