@@ -69,8 +69,25 @@ The loops were meant to avoid the host's wake-up latency, but they made it steal
 All eleven late arrivals came within 1.4 s of the start of the rides, before the first handover, and ten cost exactly four refreshes. In 32 further
 joins, such gaps also skipped as many ticks, while frames arrived 20 to 40 ms before their refresh. That fits a lost frame before the client has learned the link's
 loss: one parity datagram, chosen for 0.1%, fails for 0.15% of the frames of five datagrams at 1%, so in about a ninth of the sessions within 80 frames.
-It was not confirmed or changed. The simulator's native client had no such gap in 24 joins. A clock
+The simulator's native client had no such gap in 24 joins. A clock
 estimate that the channel's set-up distorts was ruled out: the ticks' due times did not move in 12 joins. 13 of the 32 joins also missed a refresh among their first three frames.
+
+## A session's first losses
+
+The link then logged each dropped datagram during 30 joins of 1.9 s. All four gaps of four refreshes followed the loss of two datagrams of one frame, which
+had one of parity, on a path too long for a retransmission. The loss estimate is a moving average that starts from 0. A trial replaced that initial value by 0.5% for the parity count alone, which gave such frames
+a second parity datagram for 3.5 s on a clean link.
+
+| Client | Joins with a gap of four refreshes | Their times after the first frame | Stolen time |
+| --- | --- | --- | --- |
+| Before | 4 of 30 | 0.2, 0.8, 1.1 and 1.9 s | 7.8% |
+| With the prior | 2 of 70 | 0.1 and 0.2 s | 11.4% |
+
+The samples are small. The two remaining gaps had no log of losses. They are probably of frames that were requested before their size was known, and so with the parity of one datagram. 19 of the 70 also missed
+one refresh among their first three frames, which is untraced. 100 simulated joins with `inter` and frames of 6.7 kB had no such gap without the prior.
+
+**The prior is not in the product.** With it, `LimitedServer.does_not_oscillate_under_a_lasting_link_limit` had 87 handovers against its limit of 80, and that was not traced.
+`Playout.known_issue_*` states the missing parity.
 
 ## After a suspension
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "client/playout/loss_protection.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -62,6 +63,23 @@ TEST_F(Playout, a_distant_site_on_the_reference_link_gets_parity_instead_of_lead
   const RequestPlan plan = run_for(1s);
   EXPECT_LT(plan.pose_lead, 2 * tick_period);
   EXPECT_EQ(plan.protection.parity_count, 1);
+}
+
+TEST_F(Playout, known_issue_large_frames_without_resends_get_enough_parity_in_the_first_second_at_1_percent_loss) {
+  conditions.round_trip = 33ms;
+  LinkEstimator estimator;
+  const auto get_parity_count_after = [&](Duration duration) {
+    // The estimator has seen no frame, so it adds the parity count to one data shard: 1 in 14 * 7 datagrams is lost.
+    for (std::int64_t index = 1; index <= count_ticks(duration); ++index) {
+      estimator.record_losses(now, {.lost_count = index % 14 == 0 ? 1 : 0}, 6);
+    }
+    conditions.link = estimator.update_estimate(now);
+    conditions.link.data_shard_count = 6;
+    return run_for({}).protection.parity_count;
+  };
+  const int first_parity_count = get_parity_count_after(750ms);
+  ASSERT_EQ(get_parity_count_after(20s), 2);
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(first_parity_count, 2));
 }
 
 TEST_F(Playout, a_long_path_keeps_the_base_slack_and_gets_all_of_it_near_a_handover) {
