@@ -8,6 +8,7 @@ import tempfile
 import unittest
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import timing_checks
 from event_checks import list_discards, list_pages
@@ -45,7 +46,7 @@ def change_pixels(field_name: str) -> Callable[[RunRecord], None]:
     return corrupt_record
 
 
-def append_event(record: RunRecord, kind: EventKind, **changes: int) -> None:
+def append_event(record: RunRecord, kind: EventKind, **changes: Any) -> None:
     """Serves the surviving history's last event of this kind again, as the rules would report a second application."""
     events = record.histories[-1].events
     event = next(event for event in reversed(events) if event.kind == kind)._replace(
