@@ -24,7 +24,8 @@ One measure, `StallSum`, serves all three. [The manual](../docs/failures.md#a-st
 
 The limit of 149 ms rested on a prediction of each input's tick, made about 130 ms before the display. If a stall delayed the input by one tick, the frames that were already
 requested lacked it, and it appeared at the full state lag, about 190 ms after the tap. A margin on the prediction would cost every input a tick of slack. The request now names
-the input, and the edge waits for its state until the frame's deadline. A slow uplink names none: the two bytes made recoveries at 64 kbit/s slower for 7 of 16 seeds, and faster for one.
+the input, and the edge waits for its state until the frame's deadline. With pauses of 80 ms every 3 s beside the short ones, the p99 fell from 166 to 149 ms, and with pauses of 100 ms from 191 to 159, since a tap at their start
+cannot arrive in time. A slow uplink names none: the two bytes made recoveries at 64 kbit/s slower for 7 of 16 seeds, and faster for one.
 
 ## Results
 
@@ -48,6 +49,8 @@ trades missed refreshes for handovers that may freeze. The further hedges all ca
 - **Evacuating to any server that is not slow.** An empty server loses no frames, so 27 of 60 players moved between equally bad ones.
 
 ## Costs
+
+With a pause of 130 to 190 ms in every second, 33 handovers of 36 players froze, since such a pause lies in each window.
 
 The first long stall of a server with a small sum, and any stall of only its network, again moves players without the gate after 130 ms. In three alternating pairs of runs of the remote crowd,
 with the first deduction, there were 6, 20 and 68 ungated switches against 38, 9 and 11. A crash of a starved server still takes up to 450 ms.

@@ -1,5 +1,6 @@
 // Servers whose hosts lose CPU time in pauses that are too short to look like a failure.
 #include "sites_support.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -89,6 +90,17 @@ TEST(StarvedServers, players_who_freeze_on_all_servers_of_their_site_move_to_its
   EXPECT_FALSE(cluster.run_until([&] { return count_site_players(cluster, "s1") > 0; }, 20s));
 }
 
+TEST(StarvedServers, known_issue_no_evacuation_from_pauses_beyond_the_playout_delay_freezes) {
+  Scenario scenario = create_residents(12, {1, 1});
+  add_stolen_time(scenario, 0, 0.3, 12);
+  add_long_pauses(scenario, 0);
+  SimulatedCluster cluster = start_cluster(scenario);
+  cluster.run_to_end();
+  const Evaluation evaluation = cluster.evaluate_run();
+  ASSERT_GE(evaluation.get_figure("handover_count"), resident_count / 2);
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(record_figure(evaluation, "frozen_handover_count"), 0));
+}
+
 TEST(StarvedServers, pauses_that_the_playout_delay_covers_move_nobody_to_a_farther_site) {
   Scenario scenario = create_residents(15, {1, 1});
   add_stolen_time(scenario, 0, 0.2, 15);
@@ -107,6 +119,16 @@ TEST(StarvedServers, players_who_freeze_at_every_site_stay) {
   const Evaluation evaluation = cluster.evaluate_run();
   EXPECT_EQ(evaluation.get_figure("handover_count"), 0);
   EXPECT_EQ(evaluation.get_figure("ungated_switch_count"), 0);
+}
+
+TEST(StarvedServers, a_tap_that_a_pause_delays_is_still_displayed_within_150_ms) {
+  Scenario scenario = create_residents(20, {1});
+  add_stolen_time(scenario, 0, 0.1, 20);
+  // These pauses add playout delay. A tap at the start of a much longer one could not be displayed in time.
+  scenario.node_stalls.push_back({FaultTarget::edge_site, 0, 0.5, 20, 3, 0.08});
+  SimulatedCluster cluster = start_cluster(scenario);
+  cluster.run_to_end();
+  EXPECT_LE(record_figure(cluster.evaluate_run(), "tap_latency_p99_ms"), 150);
 }
 
 TEST(StarvedServers, stalls_of_the_radios_move_nobody_to_an_empty_sibling) {
