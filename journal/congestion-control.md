@@ -76,7 +76,6 @@ In the first of those runs the capacity fell to 16 sessions. A stall leaves the 
 - On a link of 1.1 times their mean traffic, sessions still miss 1 to 4% of their refreshes, and up to 0.06% beside a free neighbor. Peaks of the frame size exceed such a link,
   but the bound was not computed.
 - Gaps of 250 ms on a queue of 6 packets, recoveries at 64 kbit/s and the doubled load at 10% radio loss remain. None is shown to be physical.
-- A client that overstates its received bytes can hide a shared policer from its edge. The other sessions then limit themselves.
 - The uplink has no test for policers, since its messages are single datagrams.
 
 ## Failures and wrong guesses
@@ -103,3 +102,35 @@ In the first of those runs the capacity fell to 16 sessions. A stall leaves the 
 | `policed-ramp`, with nftables | **12%** | 400 were admitted, and the capacity then fell to 68. The longest gap was 1,450 ms. Not traced. |
 
 A rush hour of 2,000 players kept every promise and guard, with 0 of 743 handovers frozen.
+
+## Policers and shallow queues, traced
+
+The bucket of `nft limit` holds 1 s of its rate, so the edge admitted 390 sessions on a link for 235, and then lost a third of its datagrams at once. A trace of each load sample showed:
+
+1. **Repairs multiplied the load** from 17 to 77 MB/s within 300 ms, on a link of 12.5. Resends, parity and second renderings now stop with the first sample that loses half of its bytes and mostly tails.
+2. **That load stalled the edge, and samples with a stall were discarded**, which delayed the detection. They now count, with the rate of the rest of their interval.
+3. **Nothing enforced the estimate.** A shaper makes the workers wait, so they serve their oldest sessions. Behind a policer they sent everything for 1.1 s more, until frame rates fell.
+   `EgressPacer` now supplies that backpressure.
+4. **The first estimate was up to 2.5 times the rate**, since clients that had not yet noticed a loss counted as served. The next samples now lower it at once.
+5. **Drops hit all sessions alike**, since frames left in the order of their deadlines. The `tbf` overflowed from 60% of its rate on, in the bursts of single polls. After a drop, the oldest sessions now go first.
+
+The residents missed these percentages of their refreshes. `PolicedRamp` is the simulated case, with seeds 1 and 2:
+
+| Build | Bucket of 5 ms | 50 ms | 1 s | `policed-ramp` | `shallow-ramp` |
+| --- | --- | --- | --- | --- | --- |
+| Before | 8.9, 3.3 | 20, 19 | 15, 24 | 11, 9.0 | 0.93, 1.4 |
+| 2, 3, 5, and a first form of 1 | 1.8, 1.6 | 2.9, 1.9 | 2.8, 2.8 | 2.7, 2.4, 2.0 | 0.16, 0.08, 0.20 |
+| With 1 and 4 | 4.6, 1.6 | 4.4, 2.2 | 3.8, 2.1 | | |
+| Only a loss of a third counts for 0.5 s after a measurement | 1.1, 1.1 | 1.9, 2.1 | 3.8, 1.8 | 1.1 | 0.32, with 1.6 s stolen |
+
+The changes of the second row were not measured apart. What remains is about 7 refreshes per resident at each overflow, the time until the feedback arrives, and each probe of a waiting join causes another.
+
+- **The third row's estimate spiraled down** to 55% of the rate. Reports lag a falling load, the more at lowered frame rates, and one tail loss repeats the overflow while the score is at its maximum.
+- **Pacing after every overflow froze handovers** on a path with 10% loss in bursts of 5 datagrams: 1.3% of them. The test for tails fires there about once per 10 s, probably because a burst that starts in a frame ends in its resend,
+  where no head counts. That was harmless without pacing, which therefore needs a loss of a third. The false estimate itself remains.
+- **Oldest first after any shared loss** also reordered frames for lossy radios, and a test at 5% loss then had a pose age p99 of 52 ms.
+
+A client could also hide a policer by overstating its arrivals in many updates. It can now confirm only bytes that were sent to it. A client that leaves a saturated edge now keeps the losses of its twin.
+
+**A lasting limit was forgotten at each probe after the longest hold time**, which equalled the time after which a saturation counted as a new limit. The hold time then restarted at 0.5 s.
+Beside a free neighbor that cost about 30 handovers, and 92 instead of 64 in 300 s once other changes had moved that probe into the test's time. A saturation during a probe now always belongs to the same limit.

@@ -47,6 +47,22 @@ The first three rows are from a design study on real processes, with 300 players
 - On a link that stalls for two thirds of the time, most arrived too late and only added bytes. The client now pauses for 1 to 16 s once
   fewer than half of 30 are displayed.
 
+## The backoff
+
+On starved hosts, second renderings [added half of the frames](remote-city.md), so each client paused them for 0.25 to 16 s after any late edge or late frame. With 40 ms blackouts, the
+pose age in handover windows then rose from 36 to 136 ms at p99. We suspected the blackouts, but those drop datagrams and delay none: the old build had 36 ms in the simulator and in one run of
+600 players. The cause was the host's stalls. Each one of over 10 ms paused all players of its worker, and a second within 10 s quadrupled the pause.
+
+The worker now decides, since only it can tell one radio from a shared path. Updates carry the downlink's longest excess delay, and the delay that half of the sessions report
+at once counts like a wait of the worker's own frames. Delays fill a bucket that leaks 1% of the time, without its largest entry.
+
+| Variant | Result on real processes, with 2,000 players |
+| --- | --- |
+| The bucket alone, so a burst of stalls pauses for up to 100 times their sum | 36 ms in two runs with about 1 s of wait for the host's CPUs. 136 ms in one with 12.5 s, and also on the long path beside it. |
+| The pause lasts at most twice as long as the delays have | [The manual's figures](../docs/radio-links.md#figures) |
+
+A host that loses over 1% of its time to other tenants still pauses them, although they are not the cause. The edge cannot tell those stalls from a saturation.
+
 ## The steady delay
 
 - A long path had a fixed 48 ms of playout delay, which made its pose age 69 ms and every frame predicted. It now keeps the delay that

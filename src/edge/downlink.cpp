@@ -99,20 +99,23 @@ void Downlink::set_path_long(bool is_path_long) {
 
 void Downlink::handle_update(TimePoint now, const StreamUpdate& update) {
   record_uplink_delay(now, update.send_time);
-  parity_count_ = context_.view->is_parity_disabled ? 0 : std::min<std::size_t>(update.parity_count, parity_count_max);
+  const bool is_link_full = context_.view->is_parity_disabled || context_.view->is_egress_limited;
+  parity_count_ = is_link_full ? 0 : std::min<std::size_t>(update.parity_count, parity_count_max);
   set_path_long(update.is_path_long);
   should_send_pairs_ = update.should_send_pairs;
+  reported_delay_ms_ = std::max(reported_delay_ms_, update.downlink_delay_ms);
   blocked_tick_ = std::max<Tick>(blocked_tick_, update.feedback.blocked_tick);
   pacer_.set_rate(update.pacing_kbit_per_s);
-  if (const std::size_t sent_size = std::exchange(unreported_size_, 0); update.received_size > 0) {
-    record_losses(update, sent_size);
-  }
+  record_losses(update, std::exchange(unreported_size_, 0));
 }
 
 void Downlink::record_losses(const StreamUpdate& update, std::size_t sent_size) {
+  const std::size_t received_size = unconfirmed_bytes_.confirm_bytes(sent_size, update.received_size);
+  if (update.received_size == 0) {
+    return;
+  }
   context_.counters.lossy_sent_bytes.add(sent_size);
-  context_.counters.lossy_received_bytes.add(
-      std::min<std::size_t>(update.received_size, 2 * sent_size + datagram_size_max));
+  context_.counters.lossy_received_bytes.add(received_size);
   // One vote per transmission keeps a client from outweighing the others.
   if (sent_size == 0) {
     return;

@@ -2,6 +2,7 @@
 
 #include "edge/instance_record.h"
 #include "edge/shard_pacer.h"
+#include "edge/unconfirmed_bytes.h"
 #include "edge/worker_context.h"
 #include "protocol/burst_allowance.h"
 #include "protocol/prefetch.h"
@@ -43,6 +44,8 @@ class Downlink {
   [[nodiscard]] bool has_backlog() const { return !pacer_.is_empty(); }
   /// See StreamStatus::received_size.
   [[nodiscard]] std::uint16_t get_received_size() const { return received_size_; }
+  /// Returns the longest StreamUpdate::downlink_delay_ms since the previous call.
+  [[nodiscard]] Duration take_reported_delay() { return std::exchange(reported_delay_ms_, 0) * 1ms; }
 
  private:
   static constexpr Duration resend_allowance_max = 6s;
@@ -87,8 +90,10 @@ class Downlink {
   std::size_t parity_count_ = 0;
   bool should_send_pairs_ = false;
   bool is_path_long_ = false;
+  std::uint8_t reported_delay_ms_ = 0;
   std::uint16_t received_size_ = 0;
   std::size_t unreported_size_ = 0;  ///< The bytes that were sent since the last update.
+  UnconfirmedBytes unconfirmed_bytes_;
   /// Indexed by tick modulo size.
   std::vector<RetainedFrame> retained_frames_;
   BurstAllowance resend_allowance_{resend_allowance_max};

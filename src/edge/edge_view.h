@@ -58,6 +58,9 @@ struct EdgeView {
   bool is_parity_disabled = false;
   /// The link's limit may remain even if its estimate has expired, so the edge sends no second renderings.
   bool has_recent_egress_limit = false;
+  /// The link has recently dropped datagrams of many sessions, and probably the last ones of each poll.
+  bool has_egress_drops = false;
+  std::optional<double> pacing_bytes_per_s;  ///< See EgressPacer.
   /// false while the directory assigns this site's id to another edge.
   bool is_site_owner = true;
   std::shared_ptr<const EncodedSiteUpdate> site_update;

@@ -20,6 +20,11 @@ constexpr std::uint32_t refused_tick_count_max = 60;
 constexpr Duration wait_time_max = 10ms;
 constexpr Duration lateness_memory = 250ms;
 
+void record_lateness(TimePoint now, Duration delay, WorkerContext& context) {
+  context.lateness_end_time = now + lateness_memory;
+  context.second_backoff.record_worker_delay(delay);
+}
+
 }  // namespace
 
 FramePipeline::FramePipeline(InstanceRecord& record, WorkerContext& context) : context_(context), record_(record) {
@@ -75,7 +80,7 @@ TickOutcome FramePipeline::run_tick(TimePoint now, Duration wait_time) {
   require_input_state();
   const PendingFrame pending = get_pending_frame();
   if (wait_time > wait_time_max && !record_.is_on_trial) {
-    context_.lateness_end_time = now + lateness_memory;
+    record_lateness(now, wait_time, context_);
     context_.counters.missed_ticks.add(record_.get_view_count() * (std::max(pending.tick, first_tick) - first_tick +
                                                                    (schedule_.is_too_late(now) ? 1 : 0)));
   }
@@ -131,7 +136,7 @@ bool FramePipeline::try_submit_frame(TimePoint now, Tick tick, Duration wait_tim
     return false;
   }
   if (is_deferred(tick)) {
-    context_.lateness_end_time = now + lateness_memory;
+    record_lateness(now, tick_period, context_);
     context_.counters.missed_ticks.add(record_.get_view_count());
     return false;
   }

@@ -114,6 +114,11 @@ std::span<const DueFrame> FrameQueue::collect_due_frames(TimePoint now, Tick sta
   } else {
     deferral_start_time_ = never;
   }
+  if (is_oldest_first_) {
+    for (DueFrame& frame : due_frames_) {
+      frame.rank = frame.urgency == FrameUrgency::ordinary ? entries_[frame.index].admission_rank : frame.rank;
+    }
+  }
   const std::size_t count = std::min(count_max, due_frames_.size());
   std::ranges::partial_sort(due_frames_, due_frames_.begin() + static_cast<std::ptrdiff_t>(count));
   return std::span(due_frames_).first(count);

@@ -36,6 +36,8 @@ class FrameQueue {
   void remove_instance(std::size_t index);
   void prefetch_entries() const;
   void set_pending_frame(std::size_t index, const PendingFrame& frame) { entries_[index].frame = frame; }
+  /// A link without a queue drops the end of a poll's burst, which should have the frames of the newest sessions.
+  void set_oldest_first(bool is_oldest_first) { is_oldest_first_ = is_oldest_first; }
   /// Records that the instance has run, and that next_frame is now pending. has_sent is false for an omitted tick.
   void finish_frame(TimePoint now, std::size_t index, const PendingFrame& next_frame, bool has_sent);
 
@@ -66,6 +68,7 @@ class FrameQueue {
   void prioritize_frames(TimePoint now);
 
   Duration poll_interval_;
+  bool is_oldest_first_ = false;
   std::vector<Entry> entries_;
   std::vector<DueFrame> due_frames_;
   TimePoint stall_time_ = distant_past;    ///< When a poll was last overdue by more than a tick.

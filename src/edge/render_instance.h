@@ -30,6 +30,7 @@ class RenderInstance {
   bool send_completed_frame(TimePoint now) { return send_completed_frame(now, context_.host->read_work_clock()); }
   void send_status(TimePoint now) { downlink_.send_message(create_status(now)); }
   void send_paced_shards(TimePoint now) { downlink_.send_paced_shards(now); }
+  [[nodiscard]] Duration take_reported_delay() { return downlink_.take_reported_delay(); }
   /// Replays further past poses within the worker's ReplayBudget.
   void continue_replay() { pipeline_.continue_replay(); }
   /// Ends the instance if its lease has expired. Once it has ended, sends a StreamEnd, and returns true unless

@@ -127,11 +127,18 @@ bool RenderWorker::handle_datagram(TimePoint now, const Address& source, Mutable
 }
 
 bool RenderWorker::check_send_queue(TimePoint now, const RenderLimits& limits) {
-  if (send_queue_limit_.has_room(context_.counters.sent_bytes.get_value(), limits.measure_send_queue)) {
+  const std::uint64_t sent_byte_count = context_.counters.sent_bytes.get_value();
+  const std::uint64_t byte_count = sent_byte_count - std::exchange(paced_byte_count_, sent_byte_count);
+  const std::optional<double> bytes_per_s = context_.view->pacing_bytes_per_s;
+  const bool is_paced = bytes_per_s && !context_.exchange.egress_pacer.charge_bytes(now, byte_count, *bytes_per_s,
+                                                                                    2 * context_.poll_interval);
+  if (!is_paced && send_queue_limit_.has_room(sent_byte_count, limits.measure_send_queue)) {
     return true;
   }
   const TimePoint start_time = std::max(now, std::exchange(context_.link_wait_end_time, now + context_.poll_interval));
-  context_.counters.link_wait_ns.add((context_.link_wait_end_time - start_time).count());
+  const Duration wait_time = context_.link_wait_end_time - start_time;
+  context_.counters.link_wait_ns.add(wait_time.count());
+  context_.counters.pacing_wait_ns.add(is_paced ? wait_time.count() : 0);
   return false;
 }
 
@@ -206,14 +213,17 @@ std::size_t RenderWorker::poll(TimePoint now, std::size_t frame_count_max, Rende
   take_completions();
   context_.replay_budget.refill(now, *context_.host);
   if (now >= next_end_check_time_) {
-    next_end_check_time_ = now + end_check_interval;
+    const Duration elapsed_time =
+        now - std::exchange(next_end_check_time_, now + end_check_interval) + end_check_interval;
     send_queue_limit_.record_rate(now, context_.counters.sent_bytes.get_value(), context_.poll_interval);
     context_.are_paths_long = long_paths_.update_state(now, context_.long_path_count, instances_.size());
     for (std::size_t index = instances_.size(); index-- > 0;) {
+      context_.second_backoff.record_downlink_delay(instances_[index]->take_reported_delay());
       if (instances_[index]->check_end(now)) {
         remove_instance(index);
       }
     }
+    context_.second_backoff.update_state(elapsed_time, instances_.size());
   }
   send_queue_limit_.track_blocked_bytes(now, context_.counters.sent_bytes.get_value(), context_.poll_interval,
                                         limits.measure_send_queue);
@@ -231,6 +241,7 @@ std::size_t RenderWorker::poll(TimePoint now, std::size_t frame_count_max, Rende
     }
   }
 
+  queue_.set_oldest_first(context_.view->has_egress_drops);
   std::size_t frame_count = 0;
   const Duration expected_delay =
       now - pacing_time_ < tick_period ? 2 * context_.poll_interval : context_.get_send_queue_time(now);

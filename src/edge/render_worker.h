@@ -64,6 +64,7 @@ class RenderWorker {
   std::map<SecretKey, std::size_t> mask_key_counts_;
   std::deque<RoutingId> completions_;  ///< Taken from WorkerContext::completions.
   SendQueueLimit send_queue_limit_;
+  std::uint64_t paced_byte_count_ = 0;  ///< WorkerCounters::sent_bytes as of the last check_send_queue().
   SecondRenderingBudget second_budget_;
   TimePoint pacing_time_ = distant_past;  ///< When RenderLimits::frame_count_max last held back a frame.
   TimePoint update_time_ = distant_past;

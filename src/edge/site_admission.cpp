@@ -346,9 +346,11 @@ void SiteAdmission::fill_view(TimePoint now, EdgeView& view) const {
   view.is_slow = !drain_rate_ && rating_.get_slow_cause();
   view.lateness_ms = get_lateness_ms();
   view.stall_sum_ms = site_.settings.is_admission_enabled ? rating_.get_stall_sum_ms() : 0;
-  view.is_egress_limited = egress_.is_saturated();
+  view.is_egress_limited = egress_.should_withhold_resends();
   view.is_parity_disabled = egress_.should_withhold_parity();
   view.has_recent_egress_limit = egress_.has_recent_limit();
+  view.has_egress_drops = egress_.has_recent_drops(now);
+  view.pacing_bytes_per_s = egress_.get_pacing_bytes_per_s();
 }
 
 void SiteAdmission::fill_statistics(EdgeStatistics& statistics) const {

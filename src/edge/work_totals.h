@@ -30,6 +30,8 @@ struct WorkTotals {
   std::uint64_t lossy_received_byte_count = 0;
   std::uint64_t tail_loss_count = 0;
   std::uint64_t head_loss_count = 0;
+  /// The part of link_wait_time that the EgressPacer has caused.
+  Duration pacing_wait_time{};
 };
 
 /// Applies operation to each pair of fields.
@@ -43,7 +45,8 @@ WorkTotals combine_work(const WorkTotals& left, const WorkTotals& right, const a
           operation(left.lossy_sent_byte_count, right.lossy_sent_byte_count),
           operation(left.lossy_received_byte_count, right.lossy_received_byte_count),
           operation(left.tail_loss_count, right.tail_loss_count),
-          operation(left.head_loss_count, right.head_loss_count)};
+          operation(left.head_loss_count, right.head_loss_count),
+          operation(left.pacing_wait_time, right.pacing_wait_time)};
 }
 
 inline WorkTotals sum_work(const std::vector<WorkTotals>& worker_work) {

@@ -8,9 +8,11 @@
 #include "edge/edge_settings.h"
 #include "edge/edge_statistics.h"
 #include "edge/edge_view.h"
+#include "edge/egress_pacer.h"
 #include "edge/pose_replay.h"
 #include "edge/received_reports.h"
 #include "edge/renderers/encoding_pacer.h"
+#include "edge/second_rendering_backoff.h"
 #include "edge/stalls/stall_report_limiter.h"
 #include "protocol/aligned_bytes.h"
 #include "protocol/burst_allowance.h"
@@ -63,6 +65,7 @@ class WorkerExchange {
   /// The reported freezes that the server's network may have caused.
   Mailbox<std::pair<SessionId, Duration>> network_freezes{8192};
   Mailbox<RendererFailure> renderer_failures{8};
+  EgressPacer egress_pacer;
 
  private:
   mutable std::mutex view_mutex_;
@@ -92,6 +95,7 @@ struct WorkerCounters {
   Counter retransmitted_frames;
   Counter sent_bytes;
   Counter link_wait_ns;
+  Counter pacing_wait_ns;
   Counter rejected_datagrams;
   Counter rate_limited_inputs;
   Counter renderer_failures;
@@ -110,7 +114,7 @@ struct WorkerContext {
   [[nodiscard]] bool is_late(TimePoint now) const { return now < lateness_end_time; }
   /// True if neither the edge's CPU nor its link has shown a limit, so the worker may start optional work.
   [[nodiscard]] bool has_spare_capacity(TimePoint now) const {
-    return !is_late(now) && !view->has_recent_egress_limit && get_send_queue_time(now) == Duration{};
+    return !second_backoff.is_paused() && !view->has_recent_egress_limit && get_send_queue_time(now) == Duration{};
   }
   /// Returns about how long recent datagrams have waited in the kernel. See SendQueueLimit.
   [[nodiscard]] Duration get_send_queue_time(TimePoint now) const {
@@ -137,6 +141,7 @@ struct WorkerContext {
   /// Names the instances that have a pending SecondRequest, oldest first.
   std::deque<RoutingId> second_requests;
   bool has_room_for_second_renderings = false;  ///< As of the last poll.
+  SecondRenderingBackoff second_backoff;
   /// A Downlink may have shards that wait for their burst.
   bool has_paced_shards = false;
   /// A tick in the FrameQueue may wait for a FrameCredit.

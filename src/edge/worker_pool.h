@@ -30,11 +30,17 @@ class WorkerPool {
     std::vector<WorkTotals> work;
     for (std::size_t index = 0; index < workers_.size(); ++index) {
       const WorkerCounters& counters = workers_[index]->get_counters();
-      const WorkTotals totals{Duration(counters.busy_ns.get_value()), counters.rendered_frames.get_value(),
-                              counters.run_ticks.get_value(),         counters.missed_ticks.get_value(),
-                              counters.sent_bytes.get_value(),        Duration(counters.link_wait_ns.get_value()),
-                              counters.lossy_sent_bytes.get_value(),  counters.lossy_received_bytes.get_value(),
-                              counters.tail_losses.get_value(),       counters.head_losses.get_value()};
+      const WorkTotals totals{Duration(counters.busy_ns.get_value()),
+                              counters.rendered_frames.get_value(),
+                              counters.run_ticks.get_value(),
+                              counters.missed_ticks.get_value(),
+                              counters.sent_bytes.get_value(),
+                              Duration(counters.link_wait_ns.get_value()),
+                              counters.lossy_sent_bytes.get_value(),
+                              counters.lossy_received_bytes.get_value(),
+                              counters.tail_losses.get_value(),
+                              counters.head_losses.get_value(),
+                              Duration(counters.pacing_wait_ns.get_value())};
       work.push_back(combine_work(totals, std::exchange(baselines[index], totals), std::minus{}));
     }
     return work;

@@ -36,8 +36,9 @@ bool CongestionController::detect_overflow(const DeliverySample& sample) {
 
 void CongestionController::record_saturation(const DeliverySample& sample) {
   const Duration elapsed_time = std::exchange(time_since_saturation_, {}) + sample.interval;
-  limit_duration_ =
-      elapsed_time < idle_hold_time_max ? std::min(limit_duration_ + elapsed_time, idle_hold_time_max) : Duration{};
+  // The probe after the longest hold time finds the same limit again.
+  const bool is_same_limit = is_limited() || elapsed_time < idle_hold_time_max;
+  limit_duration_ = is_same_limit ? std::min(limit_duration_ + elapsed_time, idle_hold_time_max) : Duration{};
   const double bytes_per_s = std::max(sample.delivered_size, 1.0) / to_seconds(sample.interval);
   const Duration previous_time = std::min(saturation_time_, queue_drain_time);
   saturation_time_ += sample.interval;
@@ -53,6 +54,11 @@ void CongestionController::record_sample(const DeliverySample& sample, Duration 
   if ((has_overflowed_ && time_since_saturation_ >= evidence_time) || sample.has_standing_queue) {
     record_saturation(sample);
     return;
+  }
+  // The first measurement of an overflow counts the losses that are not yet reported as delivered.
+  if (has_overflowed_ && sample.delivered_size > 0) {
+    measured_bytes_per_s_ = std::min(measured_bytes_per_s_, sample.delivered_size / to_seconds(sample.interval));
+    mean_bytes_per_s_ = measured_bytes_per_s_;
   }
   saturation_time_ = {};
   time_since_saturation_ += sample.interval;

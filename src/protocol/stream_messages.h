@@ -149,6 +149,8 @@ struct StreamUpdate {
   /// lag as far as state_lag_min.
   InputSequence required_input_sequence = 0;
   std::uint8_t state_lag_min = 0;
+  /// The longest time by which the path has delayed a shard since the previous update, or 0 for ordinary jitter.
+  std::uint8_t downlink_delay_ms = 0;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.send_time, self.role, self.timeline_id, self.clock_epoch, self.request, self.render_budget,
@@ -157,7 +159,7 @@ struct StreamUpdate {
           Compact(self.bitrate_kbit_per_s), self.should_send_checksum, self.should_send_pairs,
           Compact(self.pacing_kbit_per_s), self.signature_percent, self.is_path_long, self.loss_percent,
           self.has_surfaces, self.received_size, self.tail_loss_count, self.head_loss_count,
-          Compact(self.required_input_sequence), self.state_lag_min);
+          Compact(self.required_input_sequence), self.state_lag_min, self.downlink_delay_ms);
   }
   static constexpr std::size_t fixed_field_count = 22;
 };

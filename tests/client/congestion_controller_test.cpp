@@ -63,6 +63,15 @@ TEST_F(CongestionControllerTest, holds_a_limit_for_its_duration_and_then_probes_
   EXPECT_FALSE(controller.is_limited());
 }
 
+TEST_F(CongestionControllerTest, a_failed_probe_after_the_longest_hold_keeps_the_hold_time) {
+  record_rate(100s, 1000, true);
+  record_rate(130s, 500, false);
+  ASSERT_TRUE(controller.is_limited() && !controller.is_holding());
+  record_rate(sample_interval, 1000, true);
+  record_rate(80s, 500, false);
+  EXPECT_TRUE(controller.is_holding());
+}
+
 TEST_F(CongestionControllerTest, an_urgent_demand_shortens_the_hold_without_a_jump) {
   record_rate(60s, 1000, true);
   record_rate(10s, 900, false);

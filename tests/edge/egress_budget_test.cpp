@@ -50,6 +50,48 @@ TEST(EgressBudget, infers_it_from_the_feedback_if_the_kernel_reports_no_drop) {
   EXPECT_NEAR(estimate_bytes_per_s(create_lossy_sample(20, 0), 0.5), 1e6, 1);
 }
 
+TEST(EgressBudget, finds_a_policer_whose_repairs_stall_the_edge) {
+  LoadSample sample = create_lossy_sample(20, 0);
+  sample.stall_time = sample_interval / 5;
+  EXPECT_NEAR(estimate_bytes_per_s(sample, 0.5), 1e6 / 0.8, 1);
+}
+
+TEST(EgressBudget, paces_to_a_policer_but_not_to_a_queue_in_the_socket) {
+  const auto get_pacing_bytes_per_s = [](const LoadSample& sample) {
+    EgressBudget budget;
+    for (TimePoint now{100s}; now < TimePoint{101s}; now += sample_interval) {
+      LoadSample copy = sample;
+      budget.record_sample(now, copy, 0.5, false);
+    }
+    return budget.get_pacing_bytes_per_s();
+  };
+  LoadSample sample = create_lossy_sample(20, 0);
+  EXPECT_NEAR(get_pacing_bytes_per_s(sample).value_or(0), 1e6, 1);
+  sample.host.overflow_byte_count = 50'000;
+  EXPECT_EQ(get_pacing_bytes_per_s(sample), std::nullopt);
+}
+
+TEST(EgressBudget, corrects_a_first_estimate_at_once_and_ignores_the_lag_of_later_reports) {
+  EgressBudget budget;
+  TimePoint now{100s};
+  const auto record_sample = [&](std::uint64_t sent_size, std::uint64_t received_size) {
+    LoadSample sample = create_lossy_sample(20, 0);
+    sample.work.sent_byte_count = sample.work.lossy_sent_byte_count = sent_size;
+    sample.work.lossy_received_byte_count = received_size;
+    budget.record_sample(now += sample_interval, sample, 0.5, false);
+  };
+  for (int count = 0; count < 10 && !budget.get_controller().is_limited(); ++count) {
+    record_sample(400'000, 100'000);
+    EXPECT_TRUE(budget.should_withhold_resends());
+  }
+  record_sample(100'000, 50'000);
+  EXPECT_NEAR(budget.get_controller().get_bytes_per_s(), 1e6, 1);
+  for (int count = 0; count < 6; ++count) {
+    record_sample(50'000, 40'000);
+  }
+  EXPECT_NEAR(budget.get_controller().get_bytes_per_s(), 1e6, 1);
+}
+
 TEST(EgressBudget, ignores_lossy_radios_and_the_policers_of_a_minority) {
   EXPECT_TRUE(std::isinf(estimate_bytes_per_s(create_lossy_sample(20, 20), 0.5)));
   EXPECT_TRUE(std::isinf(estimate_bytes_per_s(create_lossy_sample(20, 0), 0)));

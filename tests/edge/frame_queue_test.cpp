@@ -54,6 +54,11 @@ TEST_F(FrameOrder, changes_from_deadlines_to_admission_as_a_backlog_lasts) {
   EXPECT_THAT(poll_for(0ms), ElementsAre(1, 2, 0));
 }
 
+TEST_F(FrameOrder, starts_with_the_oldest_instance_on_a_link_that_drops) {
+  queue.set_oldest_first(true);
+  EXPECT_THAT(poll_for(0ms), ElementsAre(0, 1, 2, 3));
+}
+
 TEST_F(FrameOrder, follows_the_deadlines_after_a_stall) {
   now += 40ms;
   EXPECT_THAT(poll_for(200ms), ElementsAre(3, 2, 1, 0));

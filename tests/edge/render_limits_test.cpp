@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "edge/admission/cpu_pacer.h"
+#include "edge/egress_pacer.h"
 #include "edge/send_queue_limit.h"
 
 namespace twinrender {
@@ -36,6 +37,18 @@ TEST(CpuPacer, delays_frames_only_briefly_after_a_burst_of_other_work) {
   clock.cpu_time += 20ms;
   EXPECT_EQ(pacer.count_allowed_frames(start_time + 20ms, clock), 0U);
   EXPECT_GT(pacer.count_allowed_frames(start_time + 20ms + 2 * poll_interval, clock), 0U);
+}
+
+TEST(EgressPacer, holds_an_unlimited_demand_to_the_rate) {
+  constexpr std::uint64_t frame_size = 1000;
+  EgressPacer pacer;
+  std::uint64_t sent_byte_count = 0;
+  for (TimePoint now = start_time; now < start_time + 1s; now += poll_interval) {
+    for (std::uint64_t size = 0; pacer.charge_bytes(now, size, 1e6, 2 * poll_interval); size = frame_size) {
+      sent_byte_count += frame_size;
+    }
+  }
+  EXPECT_NEAR(sent_byte_count, 1e6, 1e4);
 }
 
 TEST(SendQueueLimit, keeps_a_saturated_link_busy_with_a_short_queue) {

@@ -1,6 +1,7 @@
 // Poses under added playout delay, in the simulator.
 #include "radios/radio_fixture.h"
 #include "simulator/forwarding_game.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -123,6 +124,58 @@ TEST(SecondRendering, stops_while_the_edge_keeps_being_late_and_resumes_afterwar
   EXPECT_GT(count_second_renderings(5s, 6s), 0);
   EXPECT_EQ(count_second_renderings(9s, 16s), 0);
   EXPECT_GT(count_second_renderings(34s, 35s), 0);
+}
+
+/// Eight players have second renderings, and delays of delay_s recur every period_s from 6 s on.
+class RecurringDelay : public testing::Test {
+ protected:
+  static constexpr std::size_t player_count = 8;
+  static constexpr double start_s = 6;
+
+  void add_downlink_stalls(std::vector<std::size_t> player_indexes, double first_s, double delay_s, double period_s) {
+    for (int index = 0; first_s + index * period_s < scenario.duration_s; ++index) {
+      scenario.link_events.push_back({.start_s = first_s + index * period_s,
+                                      .end_s = first_s + index * period_s + delay_s,
+                                      .player_indexes = player_indexes,
+                                      .direction = LinkDirection::downlink,
+                                      .is_stall = true});
+    }
+  }
+
+  /// Returns the second renderings per tick and player of the last 3 s.
+  double measure_second_rendering_ratio() {
+    const ModifiedCreatures game;
+    SimulatedCluster cluster(scenario, game);
+    cluster.advance_time(from_seconds(scenario.duration_s) - 3s);
+    game.second_rendering_count = 0;
+    cluster.advance_time(3s);
+    return static_cast<double>(game.second_rendering_count) / (3 * ticks_per_second * player_count);
+  }
+
+  Scenario scenario = create_stalling_players(player_count);
+};
+
+TEST_F(RecurringDelay, of_the_edge_for_under_1_percent_of_the_time_pauses_no_second_renderings) {
+  scenario.node_stalls = {{FaultTarget::edge_site, 0, start_s, scenario.duration_s, 2.2, 0.02}};
+  EXPECT_GT(measure_second_rendering_ratio(), 0.85);
+}
+
+TEST_F(RecurringDelay, known_issue_of_an_idle_host_pauses_no_second_renderings) {
+  scenario.node_stalls = {{FaultTarget::edge_site, 0, start_s, scenario.duration_s, 0.5, 0.03}};
+  const double ratio = measure_second_rendering_ratio();
+  EXPECT_KNOWN_FAILURE(EXPECT_GT(ratio, 0.7));
+}
+
+TEST_F(RecurringDelay, of_separate_radios_pauses_no_second_renderings) {
+  for (std::size_t index = 0; index < player_count; ++index) {
+    add_downlink_stalls({index}, start_s + 0.25 * static_cast<double>(index), 0.2, 2);
+  }
+  EXPECT_GT(measure_second_rendering_ratio(), 0.7);
+}
+
+TEST_F(RecurringDelay, of_a_shared_path_pauses_second_renderings) {
+  add_downlink_stalls({0, 1, 2, 3, 4, 5, 6, 7}, start_s, 0.2, 2);
+  EXPECT_EQ(measure_second_rendering_ratio(), 0);
 }
 
 TEST(SecondRendering, of_a_defective_twin_fails_the_gate) {

@@ -1,5 +1,7 @@
 #include "client/requests/frame_requester.h"
 
+#include "client/rate/stream_losses.h"
+
 namespace twinrender {
 namespace {
 
@@ -9,6 +11,17 @@ constexpr Duration pause_min = get_tick_duration(4);
 constexpr Duration outage_min = 1s;
 /// An unreachable source gets only enough updates to keep its lease and return, since a recovery needs the uplink.
 constexpr Duration unreachable_source_update_interval = 100ms;
+
+void record_losses(TimePoint now, std::span<Stream* const> streams, int parity_count, LinkEstimator& link) {
+  absl::InlinedVector<StreamLosses, 2> losses;
+  for (Stream* stream : streams) {
+    if (stream != nullptr) {
+      losses.push_back({stream->take_losses(), stream->has_consecutive_losses(),
+                        stream->is_granted() && stream->get_status().is_egress_limited});
+    }
+  }
+  record_stream_losses(now, losses, parity_count, link);
+}
 
 }  // namespace
 
@@ -40,11 +53,8 @@ TimePoint FrameRequester::send_requests(TimePoint now) {
   // Ticks that can no longer reach their refresh are skipped, but the newest one is always requested.
   const Tick expired_tick = timeline.get_tick_at_deadline(now + conditions.round_trip);
   requested_tick = std::max(requested_tick, std::min(expired_tick, subtract_saturated(due_tick, 1)));
-  for (Stream* stream : attempts_.get_streams()) {
-    if (stream != nullptr && requested_tick < due_tick) {
-      context_.link.record_losses(now, stream->take_losses(), protection_.parity_count,
-                                  stream->has_consecutive_losses());
-    }
+  if (requested_tick < due_tick) {
+    record_losses(now, attempts_.get_streams(), protection_.parity_count, context_.link);
   }
   while (requested_tick < due_tick) {
     ++requested_tick;
@@ -202,7 +212,7 @@ void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
     update.render_budget =
         context_.timeline.get_arrival_deadline(tick) - now - stream->get_response_time() - timing.downlink_margin;
     update.site_update_checksum = stream->get_site_update_checksum();
-    stream->report_losses(update, context_.link.get_estimate().has_recent_queue);
+    stream->report_delivery(update, context_.link.get_estimate().has_recent_queue);
     update.feedback = {stream->get_feedback()};
     update.unacknowledged_tick_count_max = protection_.unacknowledged_tick_count_max;
     update.stall_report = stream == attempts_.get_source() ? context_.stalls.take_report(now) : std::nullopt;

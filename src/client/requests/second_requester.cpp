@@ -44,10 +44,6 @@ bool SecondRequester::needs_second_rendering(Tick tick) const {
 
 TimePoint SecondRequester::send_requests(TimePoint now, std::span<Stream* const> streams,
                                          const PlayoutConditions& conditions) {
-  // An edge sees neither its host's other edges nor the queues of its network, which the extra frames would fill.
-  if (conditions.is_edge_busy || conditions.link.excess_delay > context_.playout.get_timing().slack) {
-    pause_requests(now);
-  }
   if (now < pause_end_time_ || std::ranges::none_of(streams, can_render_again) || !has_spare_capacity(conditions)) {
     return never;
   }
@@ -68,16 +64,10 @@ void SecondRequester::review_requests(TimePoint now) {
     return;
   }
   if (2 * std::exchange(context_.displayed_second_count, 0) < std::exchange(request_count_, 0)) {
-    pause_requests(now);
-  }
-}
-
-void SecondRequester::pause_requests(TimePoint now) {
-  if (now >= pause_end_time_) {
     pause_length_ = now - pause_end_time_ < clean_interval ? std::min(pause_factor * pause_length_, pause_length_max)
                                                            : pause_length_min;
+    pause_end_time_ = now + pause_length_;
   }
-  pause_end_time_ = now + pause_length_;
 }
 
 void SecondRequester::send_request(TimePoint now, Tick tick, std::span<Stream* const> streams,

@@ -23,10 +23,9 @@ class SecondRequester {
   [[nodiscard]] bool has_spare_capacity(const PlayoutConditions& conditions) const;
   [[nodiscard]] bool is_requested_early(Tick tick) const;
   [[nodiscard]] bool needs_second_rendering(Tick tick) const;
-  /// Pauses the requests if most of the recent ones were not displayed.
+  /// Pauses the requests if most of the recent ones were not displayed. A pause that follows the previous within
+  /// clean_interval is longer.
   void review_requests(TimePoint now);
-  /// Starts or extends a pause. One that follows the previous within clean_interval is longer.
-  void pause_requests(TimePoint now);
   void send_request(TimePoint now, Tick tick, std::span<Stream* const> streams, const PlayoutConditions& conditions);
 
   ClientContext& context_;

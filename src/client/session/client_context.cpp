@@ -61,9 +61,6 @@ void ClientContext::handle_status(TimePoint now, Stream& stream, StreamObservati
     session.record_live_tick(status.state_tick);
     input_deadlines.record_status(status, timeline);
   }
-  if (status.is_egress_limited && stream.is_granted()) {
-    link.discard_losses();
-  }
   inputs.handle_acknowledgements(now, status, events);
   if (observations.round_trip) {
     timeline.follow_clock_step(observations.round_trip->time, status.clock, observations.round_trip->round_trip,

@@ -51,6 +51,7 @@ std::optional<StreamObservations> Stream::handle_datagram(TimePoint now, Mutable
                  [&](const FrameShard& shard) {
                    observations.shard = downlink_.record_shard(now, opened->packet_number, shard, link.excess_delay);
                    observations.shard->follows_loss = losses_.follows_gap(opened->packet_number);
+                   unreported_delay_ = std::max(unreported_delay_, observations.shard->excess_delay);
                    if (shard.is_second_rendering) {
                      if (second_chain_) {
                        second_chain_->add_shard(now, shard);
@@ -94,7 +95,7 @@ LossCounts Stream::take_losses() {
   return losses;
 }
 
-void Stream::report_losses(StreamUpdate& update, bool has_own_queue) {
+void Stream::report_delivery(StreamUpdate& update, bool has_own_queue) {
   const auto saturate = [](int count) {
     return static_cast<std::uint8_t>(std::min<int>(count, std::numeric_limits<std::uint8_t>::max()));
   };
@@ -104,6 +105,8 @@ void Stream::report_losses(StreamUpdate& update, bool has_own_queue) {
   update.received_size = is_lossy ? std::max(unreported_size_, 1U) : 0;
   update.tail_loss_count = is_lossy ? saturate(unreported_losses_.tail_loss_count) : 0;
   update.head_loss_count = is_lossy ? saturate(unreported_losses_.head_loss_count) : 0;
+  update.downlink_delay_ms = unreported_delay_ > tick_period ? to_saturated_ms(unreported_delay_) : 0;
+  unreported_delay_ = {};
   unreported_size_ = 0;
   unreported_losses_ = {};
 }

@@ -82,9 +82,9 @@ class Stream {
   }
   /// See LossCounter. Call it once per tick.
   [[nodiscard]] LossCounts take_losses();
-  /// Sets the loss fields of update, from the losses that have been taken since the previous call. Those of the
-  /// session's own queue say nothing about the edge's link.
-  void report_losses(StreamUpdate& update, bool has_own_queue);
+  /// Sets the delay and loss fields of update, for the time since the previous call. The losses of the session's own
+  /// queue say nothing about the edge's link.
+  void report_delivery(StreamUpdate& update, bool has_own_queue);
   /// Returns the size of the datagrams that were sent since the previous call, with their IP and UDP headers.
   [[nodiscard]] std::size_t take_sent_size() { return std::exchange(sent_size_, 0); }
   [[nodiscard]] bool has_consecutive_losses() const { return losses_.has_consecutive_losses(); }
@@ -153,6 +153,7 @@ class Stream {
   /// Since the last update.
   LossCounts unreported_losses_;
   std::uint32_t unreported_size_ = 0;
+  Duration unreported_delay_{};
   std::size_t sent_size_ = 0;
   std::uint16_t delivered_size_ = 0;        ///< The highest StreamStatus::received_size.
   Duration echoed_time_ = Duration::min();  ///< The highest StreamStatus::echoed_time.

@@ -18,20 +18,27 @@ class EgressBudget {
   void request_probe(TimePoint now, AttemptKind kind);
 
   [[nodiscard]] const CongestionController& get_controller() const { return controller_; }
-  /// True while the link has no room for retransmissions.
   [[nodiscard]] bool is_saturated() const { return has_failure_ || had_failure_; }
+  [[nodiscard]] bool should_withhold_resends() const { return is_saturated() || has_tail_losses_; }
   [[nodiscard]] bool should_withhold_parity() const;
   /// True while the link may still have a limit, even if its estimate has expired.
   [[nodiscard]] bool has_recent_limit() const;
+  [[nodiscard]] bool has_recent_drops(TimePoint now) const;
+  /// Returns the estimate of a limit that gives the socket no backpressure.
+  [[nodiscard]] std::optional<double> get_pacing_bytes_per_s() const;
 
  private:
   [[nodiscard]] Duration get_hold_time_max(TimePoint now, bool is_overloaded) const;
 
   CongestionController controller_;
   TimePoint backlog_time_ = distant_past;  ///< Of the latest sample in which the socket showed a full link.
+  TimePoint drop_time_ = distant_past;     ///< Of the latest sample with losses that many sessions share.
+  bool needs_pacing_ = false;              ///< Only the clients' feedback has shown the latest saturation.
   /// Whether the latest sample and the one before it have lost or delayed frames on the link.
   bool has_failure_ = false;
   bool had_failure_ = false;
+  /// The latest sample alone suggests an overflow. Resends would multiply the load before the controller is sure.
+  bool has_tail_losses_ = false;
   TimePoint recovery_request_time_ = distant_past;
   /// The first and the latest request of joins that have waited without a pause.
   TimePoint first_join_request_time_ = distant_past;
