@@ -1,5 +1,6 @@
 #include "edge/edge_node.h"
 
+#include "edge/profile_check.h"
 #include "edge/site_update.h"
 #include "protocol/errors.h"
 
@@ -13,20 +14,6 @@ constexpr Duration busy_time_max = 100ms;
 /// Frames are rendered in batches, so the busy share of a few ticks or less says nothing about the load.
 constexpr Duration utilization_interval_min = 100ms;
 
-/// Throws std::invalid_argument if a range of profile is empty.
-ContentVersions get_content_versions(const GameProfile& profile) {
-  const ContentVersions versions{profile.content_version_min, profile.content_version_max};
-  if (!versions.contains(versions.min)) {
-    throw std::invalid_argument(
-        fmt::format("content_version_min={} must be from 1 to content_version_max={}", versions.min, versions.max));
-  }
-  if (profile.compatibility_id_min > profile.compatibility_id) {
-    throw std::invalid_argument(fmt::format("compatibility_id_min={} must be at most compatibility_id={}",
-                                            profile.compatibility_id_min, profile.compatibility_id));
-  }
-  return versions;
-}
-
 }  // namespace
 
 EdgeNode::EdgeNode(TimePoint now, EdgeSettings settings, const Game& game,
@@ -37,7 +24,9 @@ EdgeNode::EdgeNode(TimePoint now, EdgeSettings settings, const Game& game,
           {boot_id_, settings_.feed_node_count, settings_.preferred_feed_index, settings_.defect == hidden_state_defect,
            settings_.feed_node_ids, settings_.logic_nodes, settings_.cluster_id, settings_.site.position},
           game.get_profile(), feed_sender),
-      registrar_(settings_.site, boot_id_, get_content_versions(game.get_profile()), settings_.is_ephemeral),
+      registrar_(settings_.site, boot_id_,
+                 {game.get_profile().content_version_min, game.get_profile().content_version_max},
+                 settings_.is_ephemeral),
       stalls_(settings_.site.position, boot_id_, settings_.poll_interval),
       lag_monitor_(feed_, view_),
       table_(feed_, settings_.worker_count),
@@ -49,6 +38,7 @@ EdgeNode::EdgeNode(TimePoint now, EdgeSettings settings, const Game& game,
       handshake_server_(settings_.token_keys, site_admission_, *datagram_senders.front(), random),
       maintenance_time_(now),
       load_sample_time_(now) {
+  check_profile_ranges(game.get_profile());
   check_invariant(datagram_senders.size() == settings_.worker_count && datagram_senders.size() <= worker_count_max,
                   "sender_count={} must equal worker_count={} and be at most {}", datagram_senders.size(),
                   settings_.worker_count, worker_count_max);
