@@ -55,12 +55,20 @@ TEST_F(AsyncFrames, a_fence_of_4_ms_costs_a_worker_under_10_percent_of_its_sessi
   }
 }
 
-TEST_F(AsyncFrames, an_overloaded_worker_leaves_a_third_of_its_sessions_unaffected) {
+TEST_F(AsyncFrames, an_overloaded_worker_leaves_its_oldest_sessions_unaffected) {
   frame_latency = 4ms;
   start_with_players(1, 12);
   cluster->get_site("s1").set_frame_cost(2ms);
   cluster->advance_time(600ms);
-  EXPECT_GE(count_unaffected_players(400ms), 12 / 3);
+  EXPECT_GE(count_unaffected_players(400ms), 6);
+}
+
+TEST_F(AsyncFrames, an_overloaded_worker_keeps_serving_as_many_sessions_as_it_can) {
+  frame_latency = 4ms;
+  start_with_players(1, 12);
+  cluster->get_site("s1").set_frame_cost(2ms);
+  cluster->advance_time(600ms);
+  EXPECT_GE(measure_frame_rate(400ms), 7 * ticks_per_second);
 }
 
 TEST_F(AsyncFrames, a_sudden_overload_of_the_device_leaves_a_third_of_the_sessions_unaffected) {
