@@ -381,6 +381,7 @@ void Client::close(TimePoint now) {
   if (!implementation_->attempts.is_closed() && implementation_->freezes.get_current_missed_count() > 0U) {
     implementation_->context.reports.report_freeze(now, get_freeze(), implementation_->attempts.get_source());
   }
+  implementation_->context.reports.report_merged_freezes(implementation_->attempts.get_source());
   implementation_->attempts.close_session(now);
 }
 

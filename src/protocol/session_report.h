@@ -26,9 +26,12 @@ struct SessionReport {
   std::string frozen_site_id;
   /// The client has also sent it to an earlier instance, whose edge may have counted it.
   bool is_repeated = false;
+  /// freeze is the sum of the one at start_time and this many later ones.
+  std::uint32_t merged_freeze_count = 0;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.sequence, self.start_time, self.attempt, self.freeze, self.frozen_site_id, self.is_repeated);
+    visit(self.sequence, self.start_time, self.attempt, self.freeze, self.frozen_site_id, self.is_repeated,
+          self.merged_freeze_count);
   }
 };
 

@@ -98,6 +98,35 @@ TEST_F(ReportDelivery, no_report_is_lost_or_doubled_on_a_lossy_radio) {
   EXPECT_LE(counted_count, sequences.size());
 }
 
+TEST(OverloadReports, a_lowered_frame_rate_takes_one_report_per_second_and_omits_no_missed_refresh) {
+  constexpr int player_count = 12;
+  constexpr int duration_s = 10;
+  Scenario scenario = create_street(1, 60);
+  add_players(scenario, player_count, 0, 0);
+  SimulatedCluster cluster(scenario, get_tiny_game(), {});
+  SimulatedEdge& edge = cluster.get_site("s1");
+  cluster.advance_time(3s);
+  edge.set_frame_cost(2ms);
+  cluster.advance_time(duration_s * 1s);
+  ASSERT_GT(edge.get_statistics().limited_instance_count, player_count / 2);
+  edge.set_frame_cost(20us);
+  cluster.advance_time(5s);
+
+  std::uint64_t missed_count = 0;
+  std::uint64_t freeze_count = 0;
+  std::uint64_t report_count = 0;
+  for (const SessionEvent& event : take_new_events(edge.get_node())) {
+    if (event.report.freeze) {
+      missed_count += event.report.freeze->missed_refresh_count;
+      freeze_count += event.report.merged_freeze_count + 1;
+      ++report_count;
+    }
+  }
+  EXPECT_EQ(missed_count, cluster.get_player_counters().missed_refresh_count);
+  EXPECT_GT(freeze_count, 10 * report_count);
+  EXPECT_LE(report_count, player_count * (duration_s + 2));
+}
+
 TEST_F(ReportDelivery, a_player_who_leaves_during_a_freeze_reports_it) {
   cluster.advance_time(3s);
   cluster.set_datagram_filter(

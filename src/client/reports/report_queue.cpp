@@ -5,10 +5,13 @@ namespace {
 
 /// A message of this size takes no further report, which would delay the requests on a slow uplink.
 constexpr std::size_t full_message_size = 200;
+/// Covers the gaps of the lowest frame rate, and of a session that an edge's backlog defers.
+constexpr Duration merged_freeze_max = 400ms;
 
 }  // namespace
 
 void ReportQueue::report_attempt(TimePoint start_time, const AttemptSummary& summary, Stream* source) {
+  report_merged_freezes(source);
   // A session's last attempts are reported as it closes, when no timeout follows.
   if (const auto message = add_report({.start_time = start_time.time_since_epoch(), .attempt = summary}, source)) {
     source->send_repeatedly(*message);
@@ -16,10 +19,32 @@ void ReportQueue::report_attempt(TimePoint start_time, const AttemptSummary& sum
 }
 
 void ReportQueue::report_freeze(TimePoint end_time, const Freeze& freeze, Stream* source) {
-  const TimePoint start_time = end_time - get_tick_duration(freeze.missed_refresh_count);
-  if (const auto message = add_report(
-          {.start_time = start_time.time_since_epoch(), .freeze = freeze, .frozen_site_id = displayed_site_id_},
-          source)) {
+  const Duration length = get_tick_duration(freeze.missed_refresh_count);
+  const bool can_merge = freeze.cause == FreezeCause::edge_late && length <= merged_freeze_max;
+  if (can_merge && merged_freezes_ && merged_freezes_->frozen_site_id == displayed_site_id_) {
+    merged_freezes_->freeze.value().missed_refresh_count += freeze.missed_refresh_count;
+    ++merged_freezes_->merged_freeze_count;
+    return;
+  }
+  report_merged_freezes(source);
+  SessionReport report{
+      .start_time = (end_time - length).time_since_epoch(), .freeze = freeze, .frozen_site_id = displayed_site_id_};
+  if (can_merge && end_time < merge_end_time_) {
+    merged_freezes_ = std::move(report);
+    return;
+  }
+  merge_end_time_ = can_merge ? end_time + freeze_merge_interval : merge_end_time_;
+  send_freeze_report(std::move(report), source);
+}
+
+void ReportQueue::report_merged_freezes(Stream* source) {
+  if (std::optional<SessionReport> report = std::exchange(merged_freezes_, std::nullopt)) {
+    send_freeze_report(std::move(*report), source);
+  }
+}
+
+void ReportQueue::send_freeze_report(SessionReport report, Stream* source) {
+  if (const auto message = add_report(std::move(report), source)) {
     source->send_message(*message);
   }
 }

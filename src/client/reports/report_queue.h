@@ -8,11 +8,18 @@ namespace twinrender {
 /// until a logic node has stored it, so neither a lost datagram nor an edge's failure loses one.
 class ReportQueue {
  public:
-  /// In these three, source may be null.
+  /// In these four, source may be null.
   void report_attempt(TimePoint start_time, const AttemptSummary& summary, Stream* source);
-  /// Call it before record_frame() for the frame that ends freeze.
+  /// Call it before record_frame() for the frame that ends freeze. Short freezes with the cause edge_late are merged
+  /// into one report per second, since a report for each would add to the overload that causes them.
   void report_freeze(TimePoint end_time, const Freeze& freeze, Stream* source);
+  /// Call it before the session closes.
+  void report_merged_freezes(Stream* source);
   void handle_timeout(TimePoint now, Stream* source) {
+    if (merged_freezes_ && now >= merge_end_time_) {
+      report_merged_freezes(source);
+      merge_end_time_ = now + freeze_merge_interval;
+    }
     if (!pending_.empty() && source != nullptr) {
       repeat_reports(now, *source);
     }
@@ -25,11 +32,14 @@ class ReportQueue {
   }
 
  private:
+  static constexpr Duration freeze_merge_interval = 1s;
+
   struct PendingReport {
     SessionReport report;
     StreamEpoch first_epoch = 0;  ///< Of the first instance to which it was sent, or 0.
   };
 
+  void send_freeze_report(SessionReport report, Stream* source);
   /// Returns the message to send at once, unless earlier reports have yet to be sent to source. A full queue drops its
   /// oldest report, which the timeline shows as a gap in the sequence.
   [[nodiscard]] std::optional<SessionReports> add_report(SessionReport report, const Stream* source);
@@ -47,6 +57,8 @@ class ReportQueue {
   /// Of the first timeout after the oldest pending report was sent, or has become the oldest.
   std::optional<TimePoint> wait_start_time_;
   std::string displayed_site_id_;
+  std::optional<SessionReport> merged_freezes_;
+  TimePoint merge_end_time_ = distant_past;
 };
 
 }  // namespace twinrender

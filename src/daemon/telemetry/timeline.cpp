@@ -53,7 +53,9 @@ json create_row(const SessionEvent& event) {
     row["details"] = describe_attempt(*attempt);
   } else if (const std::optional<Freeze>& freeze = event.report.freeze) {
     row["servers"] = event.report.frozen_site_id;
-    row["details"] = fmt::format("{}: {}", get_name(freeze->cause), explain_cause(freeze->cause));
+    const std::string suffix =
+        row.contains("freeze_count") ? fmt::format(" (the sum of {} freezes)", row["freeze_count"].dump()) : "";
+    row["details"] = fmt::format("{}: {}{}", get_name(freeze->cause), explain_cause(freeze->cause), suffix);
   } else {
     row.update({{"kind", "unknown"}, {"servers", ""}, {"details", "a report of a later release"}});
   }
