@@ -113,7 +113,7 @@ TEST(Reservation, uses_the_worker_with_the_most_spare_capacity) {
   }
 }
 
-TEST(Reservation, fills_each_worker_to_half_before_the_next_while_frames_are_cheap) {
+TEST(Reservation, fills_each_worker_to_a_third_before_the_next_while_frames_are_cheap) {
   ReservationPool pool(3);
   std::vector<Reservation> reservations;
   const auto reserve_instances = [&](int count) {
@@ -123,7 +123,7 @@ TEST(Reservation, fills_each_worker_to_half_before_the_next_while_frames_are_che
     return std::array{pool.get_reservation_count(0), pool.get_reservation_count(1), pool.get_reservation_count(2)};
   };
   for (const std::size_t worker_index : {0, 1, 2}) {
-    pool.set_worker_capacity(worker_index, 400);
+    pool.set_worker_capacity(worker_index, 601);
   }
   EXPECT_EQ(reserve_instances(200), (std::array<std::size_t, 3>{200, 0, 0}));
   EXPECT_EQ(reserve_instances(250), (std::array<std::size_t, 3>{200, 200, 50}));

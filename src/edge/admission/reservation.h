@@ -1,10 +1,8 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <numeric>
-#include <ranges>
 #include <vector>
 
 namespace twinrender {
@@ -49,30 +47,9 @@ class ReservationPool {
   /// Uses the first worker that is below its packing limit, because the wake-ups of another would cost more than a few
   /// cheap frames. Otherwise it uses the worker with the most spare capacity, since an instance cannot move when its
   /// cost rises. See journal/edge-speed.md.
-  [[nodiscard]] Reservation reserve_instance(std::uint32_t view_count = 1) {
-    const auto indexes = std::views::iota(std::size_t{0}, capacities_.size());
-    const auto packed_index = std::ranges::find_if(indexes, [&](std::size_t index) {
-      return reservation_counts_[index] + view_count <= compute_packing_limit(capacities_[index]);
-    });
-    const std::size_t worker_index =
-        packed_index != indexes.end() ? *packed_index : std::ranges::max(indexes, {}, [&](std::size_t index) {
-          return capacities_[index] - reservation_counts_[index];
-        });
-    return {worker_index, reservation_counts_[worker_index], view_count};
-  }
+  [[nodiscard]] Reservation reserve_instance(std::uint32_t view_count = 1);
 
  private:
-  /// A packed worker still carries its instances if their cost doubles.
-  static constexpr double packed_ratio_max = 0.5;
-  /// At this capacity, a frame costs about as much as a wake-up.
-  static constexpr double cheap_frame_capacity = 256;
-
-  /// The ratio falls with the cost of a frame. It has no threshold, because the frames of a worker's first instances
-  /// include its wake-ups, and become cheap only if more instances follow.
-  [[nodiscard]] static double compute_packing_limit(double capacity) {
-    return capacity * packed_ratio_max * std::clamp(capacity / cheap_frame_capacity, 0.0, 1.0);
-  }
-
   std::vector<std::uint32_t> reservation_counts_;
   std::vector<double> capacities_;
 };
