@@ -520,11 +520,67 @@ TEST_F(LimitedServer, paces_itself_to_a_stated_quota_so_that_its_oldest_players_
   check_degradation(0.2, ticks_per_second / 2);
 }
 
+/// Frames of about 20 µs, beside which the cost of datagrams and omitted ticks is significant.
+class CheapFrames : public LimitedServer {
+ protected:
+  SimulatedEdge& start_players(std::size_t player_count, Duration time) {
+    scenario = create_street(1, 25);
+    add_players(scenario, player_count, 0, 0);
+    SimulatedEdge& server = run_until_onset(time);
+    server.set_advance_cost(3us);
+    return server;
+  }
+
+  /// Draws a new cost within 40% of the mean every 200 ms.
+  void vary_frame_cost(Duration end_time) {
+    SeededRandom random(scenario.seed);
+    for (; cluster->get_time() < end_time; cluster->advance_time(200ms)) {
+      cluster->get_site("s1").set_frame_cost(from_seconds(20e-6 * (1 + random.draw_uniform(-0.4, 0.4))));
+    }
+  }
+
+  void check_unaffected_players() {
+    gaps.start_time = cluster->get_time() + 3s;
+    vary_frame_cost(20s);
+    const auto unaffected_count =
+        std::ranges::count_if(gaps.players, [](const auto& player) { return player.second.missed_count == 0; });
+    RecordProperty("unaffected_count", std::to_string(unaffected_count));
+    EXPECT_GE(unaffected_count, std::ssize(gaps.players) / 5);
+  }
+
+  void SetUp() override { gaps.start_time = Duration::max(); }
+};
+
+TEST_F(CheapFrames, a_quota_leaves_a_fifth_of_the_players_unaffected_while_the_cost_varies) {
+  SimulatedHost& host = start_players(300, 5s).get_host();
+  host.set_cpu_quota(0.75 * host.get_core_usage(), true);
+  check_unaffected_players();
+}
+
+TEST_F(CheapFrames, a_shared_core_leaves_a_fifth_of_the_players_unaffected_while_the_cost_varies) {
+  SimulatedEdge& server = start_players(300, 5s);
+  server.set_cpu_share(0.75 * server.get_host().get_core_usage());
+  check_unaffected_players();
+}
+
 TEST_F(LimitedServer, causes_no_recovery_with_a_quarter_of_its_cpu_time) {
   create_scenario(2, 0.4);
   gaps.start_time = onset_time + 5s;
   run_until_onset().get_host().set_cpu_quota(0.1, true);
   check_residents_are_unaffected();
+}
+
+TEST_F(LimitedServer, known_issue_players_with_cheap_frames_hand_over_from_a_quarter_of_the_cpu_time) {
+  scenario = create_street(2, 12);
+  add_players(scenario, 70, 0, 0);
+  SimulatedHost& host = run_until_onset().get_host();
+  host.set_cpu_quota(host.get_core_usage() / 4, true);
+  cluster->advance_time(8s);
+  EXPECT_LE(record_missed_percent(), missed_percent_max);
+  const std::size_t recovery_count = count_attempts(*cluster, [](const HandoverRecord& attempt) {
+    return attempt.kind == AttemptKind::recovery && attempt.outcome == AttemptOutcome::completed;
+  });
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(recovery_count, 0U));
 }
 
 TEST_F(LimitedServer, keeps_its_players_through_3_s_of_irregular_stalls) {

@@ -33,6 +33,7 @@ TimePoint ResendRequester::request_resends(TimePoint now, std::span<Stream* cons
                                            Duration overdue_time) {
   const ByteBudget& budget = context_.rate.get_budget();
   bool has_sent = false;
+  bool lacks_cpu_time = false;
   TimePoint check_time = never;
   for (Stream* stream : streams) {
     const std::optional<FirstFrame> first_frame = stream != nullptr ? stream->get_first_frame() : std::nullopt;
@@ -65,12 +66,15 @@ TimePoint ResendRequester::request_resends(TimePoint now, std::span<Stream* cons
     if (!resend.requests.empty()) {
       stream->send_message(resend);
       has_sent = true;
+      const StreamStatus& status = stream->get_status();
+      lacks_cpu_time |= !status.is_egress_limited && (status.is_edge_late || status.frame_rate_max < ticks_per_second);
     }
   }
   if (has_sent) {
     allowance_.spend(now, request_cost);
-    send_time_min_ =
-        std::max(now + resend_interval + budget.transmission_time, allowance_.get_refill_time(request_cost));
+    // All clients of an edge that lacks CPU time would spend their allowances at once, and leave it none for frames.
+    const Duration interval = lacks_cpu_time ? request_cost : resend_interval;
+    send_time_min_ = std::max(now + interval + budget.transmission_time, allowance_.get_refill_time(request_cost));
   }
   return std::max(check_time, send_time_min_);
 }

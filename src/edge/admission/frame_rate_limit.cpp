@@ -25,7 +25,8 @@ FrameRateLimit distribute_frames(double frames_per_s, std::size_t instance_count
 
 }  // namespace
 
-FrameRateLimit compute_frame_rate_limit(std::size_t instance_count, double capacity, bool is_overadmitted) {
+FrameRateLimit compute_frame_rate_limit(std::size_t instance_count, double capacity, double peak_capacity,
+                                        bool is_overadmitted) {
   const auto demand = static_cast<double>(instance_count);
   if (capacity >= demand) {
     return {};
@@ -34,7 +35,7 @@ FrameRateLimit compute_frame_rate_limit(std::size_t instance_count, double capac
       (capacity * ticks_per_second - demand * frame_rates.back()) / (ticks_per_second - frame_rates.back());
   const double unlimited_count_min =
       is_overadmitted ? std::max(unlimited_count_max, 0.0)
-                      : std::min(protected_session_ratio * demand, (1 - protected_session_ratio) * capacity);
+                      : std::min(protected_session_ratio * demand, (1 - protected_session_ratio) * peak_capacity);
   const double unlimited_count = std::floor(std::max(2 * capacity - demand, unlimited_count_min));
   return distribute_frames((capacity - unlimited_count) * ticks_per_second,
                            instance_count - static_cast<std::size_t>(unlimited_count));

@@ -5,7 +5,7 @@
 namespace twinrender {
 
 /// In an overload, this ratio of the sessions keeps the full rate, as far as that leaves the others this ratio of the
-/// capacity.
+/// peak capacity.
 inline constexpr double protected_session_ratio = 1.0 / 3;
 
 /// The newest instance_count instances render at frame_rate, and all others at the full rate.
@@ -23,7 +23,8 @@ struct FrameRateLimit {
 
 /// Fits instance_count instances into the frames of capacity instances at the full rate. It halves the rate of the
 /// fewest, and prefers lower rates to limiting over two thirds. With is_overadmitted, the fewest get the lowest rate.
-[[nodiscard]] FrameRateLimit compute_frame_rate_limit(std::size_t instance_count, double capacity,
+/// peak_capacity is the recent maximum of capacity, so a dip lowers only the rates that are limited anyway.
+[[nodiscard]] FrameRateLimit compute_frame_rate_limit(std::size_t instance_count, double capacity, double peak_capacity,
                                                       bool is_overadmitted);
 
 }  // namespace twinrender

@@ -19,7 +19,9 @@ Duration integrate_condition(Duration time, bool has_condition, Duration interva
 }  // namespace
 
 // A backlog makes frames costlier and thus outlasts its cause, so frame rates follow the low end of the capacity.
-MarginController::MarginController() : capacity_(lasting_overload_time / 2) {}
+// Lower rates make frames costlier too, so the number of sessions at the full rate follows the high end.
+MarginController::MarginController()
+    : capacity_(lasting_overload_time / 2), peak_capacity_(lasting_overload_time / 2) {}
 
 bool MarginController::has_recent_failure(TimePoint now) const {
   return now - failure_time_ <= quota_period_max;
@@ -47,8 +49,10 @@ void MarginController::record_sample(TimePoint now, const LoadSample& sample, co
     capacity_.reset();
   }
   capacity_.add_sample(now, demand.capacity);
+  peak_capacity_.add_sample(now, demand.capacity);
   if (is_limiting || (is_late_ && is_overload_lasting())) {
-    limit_ = compute_frame_rate_limit(demand.instance_count, capacity_.get_value(), demand.is_overadmitted);
+    limit_ = compute_frame_rate_limit(demand.instance_count, capacity_.get_value(), peak_capacity_.get_value(),
+                                      demand.is_overadmitted);
   }
   evacuation_ratio_ = is_evacuating() && is_late_
                           ? compute_loss_ratio(sample) * to_seconds(sample.interval) / to_seconds(evacuation_loss)

@@ -41,6 +41,7 @@ class MarginController {
 
  private:
   WindowedMinimum<double> capacity_;
+  WindowedExtremum<double, std::greater<>> peak_capacity_;
   TimePoint failure_time_ = distant_past;
   bool is_late_ = false;
   /// Each rises while its condition holds, and falls otherwise.

@@ -35,7 +35,8 @@ void ResourceEstimator::record_usage(const LoadSample& sample, double amount, do
   load_max_ = utilization_max_ * supply;
   const double load = amount / to_seconds(interval);
   load_.add_sample(load);
-  if (work.tick_count == 0) {
+  // An edge that has no time left for frames still sends statuses.
+  if (work.tick_count == 0 && work.sent_byte_count == 0) {
     idle_interval_load_.add_sample(load);
     idle_load_ = idle_interval_load_.get_value();
   }
