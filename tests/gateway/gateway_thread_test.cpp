@@ -20,6 +20,7 @@ TEST(GatewayThread, leaks_no_descriptor_if_its_start_fails) {
   const Address address = parse_numeric_address("127.0.0.1:0");
   // UBSan needs two free descriptors for its first check of each polymorphic type.
   std::ignore = GatewayThread(std::make_unique<UdpSocket>(address), 1, {}).get_statistics();
+  std::ignore = std::system_error(EMFILE, std::generic_category(), "poll").code();
   auto socket = std::make_unique<UdpSocket>(address);
   const int free_descriptor = find_lowest_free_descriptor();
   rlimit original_limit{};
