@@ -141,6 +141,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [Review of the documented limits](documented-limits.md)
 - [Verdicts on the tests that were deleted, loosened or seed dependent](loosened-tests.md)
 - [Verdicts on untraced failures](untraced-failures.md)
+- [Earlier reproduction scripts on release 0.6.0](reproduction-scripts.md)
 
 ## Bug reports
 
