@@ -26,21 +26,27 @@ The product's own `/faults/isolate` was not used for partitions, since it cannot
 | Brief | An acknowledged input is applied exactly once, in order, at one tick, in whichever instance serves. | `input_order`, `acknowledgements`, `frame_state` |
 | Brief | Ticks increase strictly, from one stream at a time. Predictions end after 30 ticks. | `frame_order` |
 | Brief | Frames resume within 2 s of an edge's failure, and 5 s of the quorum's return. Joins and acknowledgements take as long at most. | `frame_gaps`, `input_delays` |
-| Brief | The p99 freeze is 0, a failed match cancels, and a full destination refuses. | Not here: `run` and `check` |
+| Brief | The p99 freeze is 0, a failed match cancels, and a destination without CPU time refuses. | Not here: `run` and `check` |
+| Brief | An edge never exceeds `max_sessions`. | `capacity` |
 | Storage | Two old or empty disks of six, a crash of all voters, and `recover` from three disks lose no commit. | `acknowledgements`, `event_durability`, `command_replies` |
 | Storage | A memory snapshot or a clone loses none. | Not here: the simulator |
 | Feed | Views are exact, and no client sees an unconfirmed state. All replicas have one hash. | `frame_state`, `replicas` |
-| Client API | No input applies under two handles. A handle ends only for its documented reason, and always if a restore has undone an acknowledged input. | `handle_exclusion`, `session_ends`, `rollback_events` |
+| Client API | No input applies under two handles, and a replaced one gets no later frame. A handle ends only for its documented reason, and always if a restore has undone an acknowledged input. One that loses nothing continues. | `handle_exclusion`, `session_ends`, `rollback_events` |
+| Client API | `SESSION_STARTED` precedes the first frame. `FRAMES_STOPPED` reports exactly the gaps of over 1 s, and `FRAMES_RESUMED` their end. | `stream_events`, `stop_notices` |
 | Backend | Each command applies exactly once and in order, and a repeat returns the original ticks. No node answers from an earlier state. | `command_order`, `command_replies`, `producer_state` |
 | Backend | A reader stores each event exactly once and in order. It is told exactly what a restore or a cold copy has undone. | `event_order`, `event_durability`, `rollback_notices` |
-| Backend | A closed session applies no later input, and its tokens stay revoked through a restore. | `revocations` |
+| Backend | A reader misses exactly the events that were acknowledged in its world's history, and is told so. | `missed_notices` |
+| Backend | `sequence_conflict`, a 503 within 2 s, and a full outbox | Not here: the backend's own tests |
+| Backend | A closed session ends, applies no later input, and its tokens stay revoked through a restore. | `revocations` |
 | Backend | Records outlive sessions, and a scene has exactly its account's. | `private_records` |
 | Backend | No other edge receives them. | Not here: `benchmarks/backend.sh --scan-edges` |
 | Cues | Each arrives at most once, with its frame, and at least once from a displayed instance. | `cue_uniqueness`, `cue_delivery` |
 | Updates | The content version depends only on the state tick, and only an activation changes it. | `content_versions` |
+| Updates | New rules activate at one tick once every member has them, and each world is migrated once, also a restored one. | `rules_versions` |
 | Upgrades | Two releases compute one state, and an upgrade, a downgrade or an activation ends no client. | `replicas`, `session_ends`, and all others during it |
 | Engines | A failed engine ends only its stream, which recovers. None outlives its edge. | `frame_gaps`, `engine_cleanup` |
 | Operations | No node exits by itself, and SIGTERM ends one with status 0. | `node_exits` |
+| Operations | Replacing a voter, rotating the keys and undoing a restore lose nothing and end no other client. | All, during these steps |
 | Timelines | They list each attempt once, and survive the loss of any edge and one logic node. | `timeline_accuracy`, `timeline_completeness` |
 
 ## Runs
@@ -65,9 +71,48 @@ last commands or the last page with the surviving history fails by construction,
 | | Finding | State |
 | --- | --- | --- |
 | A | [A lagging node renewed a revoked session's credentials](bugs/state/renewal-on-a-lagging-node.md). | Fixed |
-| B | A join or a recovery gets a spare engine that has just hung, and waits for its timeout of 2 s. The gaps were 2.15 to 2.63 s. | The client now leaves such a renderer. D hides whether that suffices. |
+| B | A join or a recovery gets a spare engine that has just hung, and waits for its timeout of 2 s. The gaps were 2.15 to 2.63 s. | The client now leaves such a renderer. No run of the second audit with spare CPU time had such a gap. |
 | C | Restoring a backup from a history that another restore had undone gives `missed` events. The manual said so only of a replaced world. | The manual and the checker are corrected. |
-| D | Frames and acknowledgements take over 2 s. In seed 8, an input took 2 ms of wall-clock time, and the leader deferred up to 99% of the sessions, so the costlier rules had overloaded a logic tier that lacked CPU time. | **The time limits are not shown on this code.** The code and the rules changed together, so a regression is not excluded. It needs a run on an idle machine. |
-| E | An edge with engines was killed and started 180 ms later, and its UDP port was still bound. Running engines hold no such socket, so we infer an engine that was being spawned. | The packaged unit starts it again after 1 s. The audit now waits for the port. |
+| D | Frames and acknowledgements take over 2 s. In seed 8, an input took 2 ms of wall-clock time, and the leader deferred up to 99% of the sessions, so the costlier rules had overloaded a logic tier that lacked CPU time. | [Traced below](#the-waits-on-a-starved-machine). |
+| E | An edge with engines was killed and started 180 ms later, and its UDP port was still bound. Running engines hold no such socket, so we infer an engine that was being spawned. | [Fixed](#the-port-of-a-killed-edge). |
 
 A restore sometimes ran twice, since the imagined next release overwrites `last_restore_id`, and the command then reports a failure.
+
+## The second audit
+
+Another model that had written none of the code listed the promises again. It added learners, a full edge, idle players, a slow reader, four procedures and five checks.
+
+| Seed | Code | Machine | Faults and restarts | Frames | Acknowledged inputs | Commands | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 401 | e6bce1fe, with the first audit | Idle, 6% stolen | 258 | 253,785 | About 66,000 | | None |
+| 11 | 4d914ebd | Shared, at a load of 150 on 32 cores | 337 | 466,332 | 184,770 | 327,702 | D in 369 cases, for up to 22 s |
+| 12 | 4d914ebd | 16 cores of its own, 6% stolen | 266 | 316,435 | 94,663 | 185,154 | None |
+| 13 | The same, with learners | Shared, as for seed 11 | | | | | Stopped by us after five steps in 6 minutes, and not checked |
+| 14 | The same, with learners | 16 cores, 9% stolen | 371 | 307,730 | 53,708 | 180,693 | None |
+| 15 | 09c43c4c, with the audit of fc5221fa | 16 cores, 7% stolen | 389 | 340,646 | 77,875 | 199,270 | None |
+
+### Missed events
+
+The first oracle accepted `missed` after any restore, if the reader had once stored those events. The acknowledged sequence is part of the world, so the oracle now
+derives it for each history from the ticks of the recorded acknowledgements. It is one value, except that a node may lag behind the latest acknowledgements, and that an
+abandoned request may have applied at an unknown tick. A run has about 170 to 200 pages with `missed`.
+
+With a planted bug that makes each restore acknowledge one more event, the new oracle reported a violation, and the earlier one accepted the same record.
+
+### The waits on a starved machine
+
+They are no regression: the same programs had none on cores of their own. Each of the 251 gaps of over 2 s in seed 11 came with `logic_outage` or `feed_lagging` at its client.
+In the longest, an input of about 100 µs took 4 ms, so a node had a few percent of a core, which is less than the offered inputs need. That may delay inputs, but ticks should continue:
+
+1. A small entry fits into one time slice. The estimate is the least of five entries, so it permitted about 160 inputs.
+2. Such an entry took 0.7 s, and the leader sealed several while its threads ran the first.
+3. The voters fell behind and elected another leader, whose limit started again at its maximum.
+
+`ExpensiveInputs.known_issue_ticks_continue_on_nodes_that_are_preempted_during_large_entries` reproduces the first step in virtual time, with a gap of 429 ms. It is not fixed.
+A mean instead of the least time [had starved the inputs](early-speculation.md#stolen-cpu-time) on virtual machines. A bound on the sealed inputs that have not been applied is untried.
+
+### The port of a killed edge
+
+A child of `posix_spawn()` holds a copy of its parent's descriptors until it first runs, which a busy machine delays. Engines now start from a thread whose own descriptor table
+has only theirs. Retrying the `bind()` was rejected, since it has no right timeout. A test that killed at random times caught the defect in one of five runs, so the
+final one stops the child with `ptrace()`, and fails five of five times without the fix. The audit no longer waits for the port.
