@@ -111,3 +111,8 @@ the earlier one in two. We did not trace the limit of 0.05% from 3 s on.
 - Missed refreshes fell from 0.12% to 0.09% on average, and frozen handovers from 205 to 147. Both differences are within the scatter between runs.
 - Only 0 to 85 handovers per run left a slow source. Most hosts here stall, so few have a much better neighbor.
 - Ungated switches rose from 58 to 94, and 33 frozen handovers had a silent edge against none. The shorter silence timeout probably causes both.
+
+## The city on the final code
+
+The question for 256 machines of six cores: after those changes, where does the time go, and does the city keep its promises in two rush hours and in two runs with the event and the faults?
+The crowd has not passed three times, so these runs show the distance to the goal.
