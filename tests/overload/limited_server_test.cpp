@@ -190,13 +190,13 @@ class LimitedServer : public testing::Test {
 
   void check_missed_refreshes_of_residents() { EXPECT_LE(record_missed_percent(), missed_percent_max); }
 
-  /// Returns the residents' mean, and records it in the output of --gtest_output.
-  double record_missed_percent() {
+  /// Returns the mean of the first player_count players, and records it in the output of --gtest_output.
+  double record_missed_percent(std::size_t player_count = resident_count) {
     double missed_percent = 0;
-    for (std::size_t index = 0; index < resident_count; ++index) {
+    for (std::size_t index = 0; index < player_count; ++index) {
       const GapRecorder::Player& player = gaps.players.at(index);
-      missed_percent +=
-          100.0 * static_cast<double>(player.missed_count) / static_cast<double>(player.refresh_count) / resident_count;
+      missed_percent += 100.0 * static_cast<double>(player.missed_count) / static_cast<double>(player.refresh_count) /
+                        static_cast<double>(player_count);
     }
     RecordProperty("missed_percent", std::to_string(missed_percent));
     return missed_percent;
@@ -561,6 +561,16 @@ TEST_F(CheapFrames, a_shared_core_leaves_a_fifth_of_the_players_unaffected_while
   SimulatedEdge& server = start_players(300, 5s);
   server.set_cpu_share(0.75 * server.get_host().get_core_usage());
   check_unaffected_players();
+}
+
+TEST_F(CheapFrames, known_issue_a_waiting_herd_does_not_affect_the_residents_while_the_cost_varies) {
+  scenario = create_street(1, 25);
+  add_players(scenario, 100, 0, 0);
+  add_arrivals(750, 0);
+  run_until_onset(1s).set_cpu_share(0.22);
+  vary_frame_cost(12s);
+  EXPECT_GT(cluster->get_site("s1").get_statistics().instance_count, 100U);
+  EXPECT_KNOWN_FAILURE(EXPECT_LE(record_missed_percent(100), missed_percent_max));
 }
 
 TEST_F(LimitedServer, causes_no_recovery_with_a_quarter_of_its_cpu_time) {
