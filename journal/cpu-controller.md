@@ -112,6 +112,53 @@ the cause is not traced. A likely part is that frame rates follow the lowest rec
 of a frame varied by 0, 20 and 40% every 200 ms, and 100, 100 and 46 were unaffected. In `evacuation-quarter`, the players had left by recoveries, and at 43beb6e they
 wait for a stalling source instead, which cannot pass the gate.
 
+## Overload that feeds itself
+
+The likely cause above was the smallest of three. We logged every load sample of real and simulated edges.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| Each gap was a freeze report, also each gap of a lowered frame rate. 25d9a97 reports no freezes. | 300 players sent 39,013 in 14 s. Their JSON took 6% of the edge's CPU time, in bursts of about 10 ms twice per second, on top of the uploads. The pacer took that time from the frames, whose gaps were reported in turn. | Clients merge recurring `edge_late` freezes into one report per second. |
+| Clients requested resends of frames that were only deferred, every 5 ms and from an allowance of 3 s | Simulated: requests rose from 8 to 2,291 per 50 ms, and frames fell from 566 to 0 at an unchanged load. | One request per two ticks while an edge is late or limits the session, unless its link is the cause |
+| Dips of the estimate limited the oldest sessions | A frame costs 22 µs at the full rate and 32 to 62 µs at lowered rates, since a session's updates and omitted ticks remain. Each cut thus lowers the estimate further. Three samples without frames even became the idle load, which left a capacity of 1. | The sessions at the full rate follow the windowed maximum, and only the others' rates the minimum. A sample that sends statuses is not idle. |
+
+**Wrong guesses.** The windowed maximum alone changed nothing: 0 of 300 players stayed unaffected. Nor did rendering limited sessions last even without a backlog, which we dropped.
+
+In `CheapFrames`, 300 simulated players get 75% of their CPU time, and the cost of a frame varies by 40%. These are the unaffected players with two seeds. The simulator charges
+a report only its datagram.
+
+| Build | Quota | Shared core |
+| --- | --- | --- |
+| Before | 0, 0 | 36, 54 |
+| Merged reports | 0, 0 | 4, 56 |
+| Those and the windowed maximum | 0, 0 | 0, 63 |
+| All, with the minimum in its place | 90, 72 | 85, 83 |
+| All | 100, 82 | 96, 96 |
+
+The last two rows also had a rule that limited sessions request no frame beyond their newest. Either rule sufficed, so the simpler one stayed. With it, seed 1 gives 100 and 94.
+
+These are all runs of `benchmarks/overload.py --duration 25` on 32 Zen 3 cores, eight experiments at a time, with at most 10 ms stolen from the edge's core. The build was 7f889c42's
+changes on e6bce1fe, with switches that disable them, and before the rule on resends excepted link limits. The fix of the idle load had no switch.
+
+| Experiment | All changes | None | Without merged reports | Without the rule on resends | 25d9a97 |
+| --- | --- | --- | --- | --- | --- |
+| `full-quota-cheap`, unaffected % | 28, 33, 27, **10**, 29, 21 | **2, 1, 0** | **0, 0, 1** | 23, 20, **0** | 28, 26, 25 |
+| `full-shared-core`, unaffected % | 38, 31, 40, 49, 39, 50 | **14**, 31, 45 | | | 42, 50, 50 |
+| `full-quota`, unaffected % | 32, 32, 32 | | | | |
+| `herd`, missed % | 0.033, **0.051**, 0.039, 0.006, 0.024, 0.008 | 0.006, 0.028, 0.004, **0.87**, 0.017, **0.25** | | | |
+| `herd`, recoveries | 0, 0, **1, 3**, 0, **8** | **5, 3**, 0, 0, 0, **3** | | | |
+| `evacuation-quarter`, missed % | 0.002, 0.002, **12.7** | | | | |
+| `evacuation-quarter`, recoveries of 70 players | **69, 66, 36** | | | | |
+
+- The run with 10% is not traced. Limited players still have longer gaps than with 25d9a97: up to 217 to 617 ms against 200 to 350.
+- `herd` no longer collapses, but the script fails four of six runs, three of them for recoveries. The one recovery that we read, in another run, was an arrival's, whose generator is saturated.
+- Simulated, 750 joins beside 100 residents whose frame cost varies by 40% cost those 9.3% of their refreshes before, and 2.1% now. With 100 joins they miss none. The likely cause is that
+  handshakes keep half of the CPU time that was spare 150 ms earlier. It is a known issue.
+- A quarter of the CPU time of 70 cheap sessions is 3 ms per period. The edge overruns it, and then stalls for 200 to 300 ms, so no gate can pass. Recoveries are the faster way out, and the
+  run in which half of the players waited for a handover missed 12.7%. The script still demands handovers, and fails.
+- `a_path_with_a_queue_of_600_ms_is_not_flooded_15_s_after_a_dip` depends on its seed: its shallow queue fails 5 of 48 seeds without the rule on resends. With the rule on link limits too, it failed 6, among them the test's
+  own. We confined the rule to CPU time, which is what it protects.
+
 ## Limits that are physical
 
 - An edge that stalls for 33 ms loses two frames of each session, and a full one has 5 to 10% of its time to catch up. The playout delay covers one of them, so one missed refresh per player is the floor, which seeds scatter around.

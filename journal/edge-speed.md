@@ -271,7 +271,32 @@ The generator takes 19 to 31% more CPU time than that release's. Frames take 1.5
 | 22 | 0.4% | 83 | 51 of 3,731 | 0.087% | `freeze` violated; the generator kept up, and every frozen handover was `edge_late` |
 | 23 | 0.1% | 0 | 1 of 3,882 | 0.0015% | Held |
 
-Seed 22 is not traced. Packing is a suspect, since a half-loaded worker that must share its core has no slack. Repeat it with a `packed_ratio_max` of 0.33 and of 0.
+Seed 22 is not traced. Packing is a suspect, since a half-loaded worker that must share its core has no slack. The next section repeats it.
+
+### Packing to a third
+
+The crowd ran with seeds 21, 22 and 23 on 32 cores without stolen time. Ratios 0.5 and 0 alternated on one machine at e6bce1fe, and a third ran on another, with 7f889c42's changes.
+**All nine runs kept every promise**, so the freeze of 83 ms did not recur, and packing is not proven to have caused it.
+
+| `packed_ratio_max` | `edge_late` refreshes | Frozen handovers | Busiest worker, % of a core | Machine, % busy | Sessions per edge core |
+| --- | --- | --- | --- | --- | --- |
+| 0.5 | 1, 1,486, 0 | 0, 1, 0 | 59, 61, 65 | 76 to 81 | 464, 458, 461 |
+| 0 | 8, 8, 14 | 0, 0, 1 | 18, 18, 20 | 82 to 87 | 370, 363, 368 |
+| **1/3** | 12, 101, 6 | 0, 1, 0 | 41, 44, 44 | 68 to 80 | 466, 468, 480 |
+
+A worker that was packed to half of its capacity, or 45% of a core, reached 65% in the crowd, which a shared core does not give it. A third stays below half of a core, and
+cost nothing that these runs resolve. Seed 22 missed most of its refreshes in second 36 with both ratios, so that scenario has a trigger there, which we did not find.
+
+The rush hour of 2,000 players then alternated with 25d9a97 on 32 Zen 3 cores, without stolen time. Every promise held. Each cell has 25d9a97 first.
+
+| Seed | Sessions per edge core | Freeze p99 with late decodes, ms | Tap p99, ms | Bytes per frame |
+| --- | --- | --- | --- | --- |
+| 71 | 477, 572 | 17, 0 | 95, 94 | 879, 889 |
+| 901 | 443, 567 | 17, 0 | 96, 95 | 905, 916 |
+| 902 | 452, 571 | 17, **17** | 95, 94 | 881, 893 |
+
+**The medians give 1.26 times, so the target is still missed.** The frame path has not changed, and 25d9a97's median differs between machines. A frame takes 29.2 µs, the target allows 24.6, and the
+roofline with sleeps is 18.3. By the profile above, which we did not repeat, the kernel's 9.5 µs are the only stage that could yield the missing 4.6 alone. That needs kernel bypass.
 
 ### Returning memory
 
