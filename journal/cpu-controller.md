@@ -118,7 +118,7 @@ The likely cause above was the smallest of three. We logged every load sample of
 
 | Cause | Evidence | Change |
 | --- | --- | --- |
-| Each gap was a freeze report, also each gap of a lowered frame rate. 25d9a97 reports no freezes. | 300 players sent 39,013 in 14 s. Their JSON took 6% of the edge's CPU time, in bursts of about 10 ms twice per second, on top of the uploads. The pacer took that time from the frames, whose gaps were reported in turn. | Clients merge recurring `edge_late` freezes into one report per second. |
+| Each gap was a freeze report, also each gap of a lowered frame rate. 25d9a97 only counted them, and now each is logged and uploaded. | 300 players sent 39,013 in 14 s. Their JSON took 6% of the edge's CPU time, in bursts of about 10 ms twice per second, on top of the uploads. The pacer took that time from the frames, whose gaps were reported in turn. | Clients merge recurring `edge_late` freezes into one report per second. |
 | Clients requested resends of frames that were only deferred, every 5 ms and from an allowance of 3 s | Simulated: requests rose from 8 to 2,291 per 50 ms, and frames fell from 566 to 0 at an unchanged load. | One request per two ticks while an edge is late or limits the session, unless its link is the cause |
 | Dips of the estimate limited the oldest sessions | A frame costs 22 µs at the full rate and 32 to 62 µs at lowered rates, since a session's updates and omitted ticks remain. Each cut thus lowers the estimate further. Three samples without frames even became the idle load, which left a capacity of 1. | The sessions at the full rate follow the windowed maximum, and only the others' rates the minimum. A sample that sends statuses is not idle. |
 
@@ -152,7 +152,7 @@ changes on e6bce1fe, with switches that disable them, and before the rule on res
 
 - The run with 10% is not traced. Limited players still have longer gaps than with 25d9a97: up to 217 to 617 ms against 200 to 350.
 - `herd` no longer collapses, but the script fails four of six runs, three of them for recoveries. The one recovery that we read, in another run, was an arrival's, whose generator is saturated.
-- Simulated, 750 joins beside 100 residents whose frame cost varies by 40% cost those 9.3% of their refreshes before, and 2.1% now. With 100 joins they miss none. The likely cause is that
+- Simulated, 750 joins beside 100 residents whose frame cost varies by 40% cost those 9.3% of their refreshes before, and 2.1% now. Another sequence of costs gives 0.36%, and none with 100 joins. The likely cause is that
   handshakes keep half of the CPU time that was spare 150 ms earlier. It is a known issue.
 - A quarter of the CPU time of 70 cheap sessions is 3 ms per period. The edge overruns it, and then stalls for 200 to 300 ms, so no gate can pass. Recoveries are the faster way out, and the
   run in which half of the players waited for a handover missed 12.7%. The script still demands handovers, and fails.
