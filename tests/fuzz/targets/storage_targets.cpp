@@ -2,6 +2,7 @@
 #include "fuzz/fuzz_target.h"
 #include "logic/consensus/consensus.h"
 #include "logic/consensus/storage_format.h"
+#include "protocol/errors.h"
 #include "simulator/simulated_disk.h"
 #include "simulator/tiny_game.h"
 #include "support/disk_completions.h"
@@ -69,9 +70,10 @@ bool run_storage_input(ByteView input) {
   } else if (const ByteView file = std::get<ByteView>(stored->snapshot); !file.empty()) {
     files[snapshot_file_name].assign(file.begin(), file.end());
   }
-  // Either error stops the node with a message.
+  // Each error stops the node with a message. An InputError refuses the directory of another node or cluster.
   bool is_started = false;
-  try_parse<InvariantError>([&] { is_started = try_parse<DiskError>([&] { start_node(std::move(files)); }); });
+  const auto try_start = [&] { is_started = try_parse<DiskError>([&] { start_node(std::move(files)); }); };
+  try_parse<InputError>([&] { try_parse<InvariantError>(try_start); });
   return is_started;
 }
 
