@@ -123,7 +123,8 @@ The residents missed these percentages of their refreshes. `PolicedRamp` is the 
 | With 1 and 4 | 4.6, 1.6 | 4.4, 2.2 | 3.8, 2.1 | | |
 | Only a loss of a third counts for 0.5 s after a measurement | 1.1, 1.1 | 1.9, 2.1 | 3.8, 1.8 | 1.1 | 0.32, with 1.6 s stolen |
 
-The changes of the second row were not measured apart. What remains is about 7 refreshes per resident at each overflow, the time until the feedback arrives, and each probe of a waiting join causes another.
+On a quiet machine, the last row's build then missed 1.0, 1.5 and 1.8% in `policed-ramp`, and 0.34, 0.10 and 0.40% in `shallow-ramp`, which is worse than the second row and is not traced.
+Release 25d9a97 missed 18% with 233 recoveries, and 0.96%, in one run each on a busy machine, so neither was a regression. The changes of the second row were not measured apart. What remains is about 7 refreshes per resident at each overflow, the time until the feedback arrives, and each probe of a waiting join causes another.
 
 - **The third row's estimate spiraled down** to 55% of the rate. Reports lag a falling load, the more at lowered frame rates, and one tail loss repeats the overflow while the score is at its maximum.
 - **Pacing after every overflow froze handovers** on a path with 10% loss in bursts of 5 datagrams: 1.3% of them. The test for tails fires there about once per 10 s, probably because a burst that starts in a frame ends in its resend,
@@ -133,4 +134,4 @@ The changes of the second row were not measured apart. What remains is about 7 r
 A client could also hide a policer by overstating its arrivals in many updates. It can now confirm only bytes that were sent to it. A client that leaves a saturated edge now keeps the losses of its twin.
 
 **A lasting limit was forgotten at each probe after the longest hold time**, which equalled the time after which a saturation counted as a new limit. The hold time then restarted at 0.5 s.
-Beside a free neighbor that cost about 30 handovers, and 92 instead of 64 in 300 s once other changes had moved that probe into the test's time. A saturation during a probe now always belongs to the same limit.
+Beside a free neighbor that cost about 30 handovers, and 92 instead of 64 in 300 s once other changes had moved that probe into the test's time. A saturation during a probe now always belongs to the same limit, which gives 61.

@@ -76,7 +76,7 @@ A host that loses over 1% of its time to other tenants still pauses them, althou
 
 ## Results
 
-[The manual](../docs/radio-links.md#figures) has one run per condition on real processes. With 40 ms blackouts, the previous build had a
+With 40 ms blackouts, one run of 895e4b9 on real processes took 49 µs per frame. The previous build had a
 pose age of 136 ms at p99 and 40.0 µs per frame, so the second renderings cost 23%. Runs on a host with 48% stolen CPU time missed
 half of all refreshes, with under 1% of second renderings, and show nothing else.
 
