@@ -50,8 +50,8 @@ The first three rows are from a design study on real processes, with 300 players
 ## The backoff
 
 On starved hosts, second renderings [added half of the frames](remote-city.md), so each client paused them for 0.25 to 16 s after any late edge or late frame. With 40 ms blackouts, the
-pose age in handover windows then rose from 36 to 136 ms at p99. We suspected the blackouts, but those drop datagrams and delay none: the old build had 36 ms in the simulator and in one run of
-600 players. The cause was the host's stalls. Each one of over 10 ms paused all players of its worker, and a second within 10 s quadrupled the pause.
+pose age in handover windows then rose from 36 to 136 ms at p99. The blackouts did not trigger the pause, since they drop datagrams and delay none. The host's stalls did: each one of over 10 ms paused all
+players of its worker, and a second within 10 s quadrupled the pause. In the simulator, a stall of 20 ms every 2.2 s left 8% of the second renderings, and now leaves over 85%.
 
 The worker now decides, since only it can tell one radio from a shared path. Updates carry the downlink's longest excess delay, and the delay that half of the sessions report
 at once counts like a wait of the worker's own frames. Delays fill a bucket that leaks 1% of the time, without its largest entry.
@@ -59,7 +59,11 @@ at once counts like a wait of the worker's own frames. Delays fill a bucket that
 | Variant | Result on real processes, with 2,000 players |
 | --- | --- |
 | The bucket alone, so a burst of stalls pauses for up to 100 times their sum | 36 ms in two runs with about 1 s of wait for the host's CPUs. 136 ms in one with 12.5 s, and also on the long path beside it. |
-| The pause lasts at most twice as long as the delays have | [The manual's figures](../docs/radio-links.md#figures) |
+| The pause lasts at most twice as long as the delays have | 136 ms in three runs with under 1 s of wait, and in one of three on the long path. The latter is not traced. |
+
+**Taking the backoff for the only cause was a wrong guess.** With the seed of the first of those runs and 150 players, the simulator gives 136 ms too, before and after this change, and the clients skip no request.
+The old poses are those of the blackout itself: about three frames, in which no second rendering can arrive, in a window of about 120. Under half of the windows contain their blackout, which made 77 of 6,692 frames, or 1.15%.
+The p99 therefore lies on the boundary, and the seed decides between 36 and 136 ms. Only a switch further from the blackout, or a shorter playout delay, could change that.
 
 A host that loses over 1% of its time to other tenants still pauses them, although they are not the cause. The edge cannot tell those stalls from a saturation.
 
