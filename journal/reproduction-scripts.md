@@ -45,8 +45,8 @@ Five of the passes have no verdict of their own: four rides with slow decoders, 
 | An upgrade from ff23b87 beside a lagging and an empty voter | Refused | The same | `consensus.MigrationKnownIssue` |
 | A step of the delay, simulated (freeze p99) | 17 ms | 33 ms | `radios.KnownIssue.handovers` |
 | An overloaded edge on a lossless link (limit 2% resent) | 3.1 and 4.0% | 4.5% | `overload.OverloadedEdge.known_issue` |
-| 3,000 joins beside 400 players on one core, at 13 to 15% stolen (limit 0.05% missed) | **14.4%** | 0.5% | In [known issues](../docs/known-issues.md) |
-| H.264 players at 55% load recover on an equal edge (limit 57 frames/s) | **55 beside builds, and 13 at 25% stolen** | 60 at 13% stolen | |
+| 3,000 joins beside 400 players on one core, at 13 to 15% stolen (limit 0.05% missed) | **14.4%** | 0.5% | `overload.CheapFrames.known_issue` |
+| H.264 players at 55% load recover on an equal edge (limit 57 frames/s) | **55 beside builds, and 13 at 25% stolen** | 60 at 13% stolen | `overload.WorkerPlacement.known_issue` |
 | All voters return to old disks | The checkers report the loss | The same | Beyond the [guarantee](../docs/storage.md#guarantee) |
 | A display of 90 Hz expects 85 new frames per second | 58 | 60 | None: [reprojection](../docs/reprojection.md) fills the other refreshes |
 
@@ -74,6 +74,9 @@ Each kept the script's verdict. No second reader has checked them.
 
 ## Findings
 
+- **Recoveries on one worker are a regression.** At 24932bcf and 2% stolen, 65 of 97 players had as few as 27 frames/s, at a utilization of 0.32 on three workers.
+  From reading, `ReservationPool` [packs workers](edge-speed.md) by the expected cost until it has measured one, and that omits H.264. Stolen time was the first, wrong guess.
+  Untried: packing only after a measurement, or never packing recoveries.
 - With the proxy corrected, the long tunnel failed again. Its expected failure and that of the address change had been
   [replaced by looser tests](bugs/client/bounds-on-long-paths.md) while the manual kept both guarantees. They are restored.
 - Twelve restores of one cold copy pass without `recover`. With it, the second leaves the running edges without a feed: they have the first
