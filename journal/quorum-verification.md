@@ -75,6 +75,20 @@ With the batches on f724cab and before, that is 4,850, 18,000, 4,650 and 14,600 
 
 The last fix leaves D open. There the duplicate never passes the gate, so nothing marks either process as the earlier one.
 
+The next batches ran on an oversubscribed machine, which left no CPU time for the rest. None lost an acknowledged input.
+
+| Code | Voters: first seed, count | Failures |
+| --- | --- | --- |
+| e6bce1f | 3: 9201400, 200. 5: 9301400, 400. 4: 9006000, 1,000. | None |
+| e6bce1f with the two fixes above | 4: 9007000, 1,100. 6: 9111100, 600. | 9007463, 9007592. Both also fail on e6bce1f. |
+
+That makes 5,050, 20,100, 5,050 and 15,200 seeds on three, four, five and six voters. These totals include the seeds that failed, and many commits. **Six voters lack 4,800 of their 20,000.**
+
+| Seed | Cause | State |
+| --- | --- | --- |
+| 9007592 | By its trace, D on four voters. One voter is paused, and a duplicate of a second runs for 60 ms. The leader hears it and then the original, and enters the gate, while the fourth restarts on an empty disk. Play stops until the paused voter resumes, 4.4 s later. | Open. Only the case of three voters has a test. |
+| 9007463 | All voters restart, one stays dead and one has an empty disk. Frames resume 1.3 s after the third voter starts. A player's radio fails 0.7 s later, which is 9 ms after the limit of 2 s, and an input of the outage is still unacknowledged. | Open, without a test. Why those 0.7 s did not suffice is untraced. |
+
 ## Real processes
 
 Each node ran in its own network namespace. Four clients recorded their acknowledgements, and every frame's digest of taps was checked against them. All runs shared a busy machine.
