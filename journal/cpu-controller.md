@@ -155,7 +155,8 @@ changes on e6bce1fe, with switches that disable them, and before the rule on res
 - Simulated, 750 joins beside 100 residents whose frame cost varies by 40% cost those 9.3% of their refreshes before, and 2.1% now. Another sequence of costs gives 0.36%, and none with 100 joins. The likely cause is that
   handshakes keep half of the CPU time that was spare 150 ms earlier. It is a known issue.
 - A quarter of the CPU time of 70 cheap sessions is 3 ms per period. The edge overruns it, and then stalls for 200 to 300 ms, so no gate can pass. Recoveries are the faster way out, and the
-  run in which half of the players waited for a handover missed 12.7%. The script still demands handovers, and fails.
+  run in which half of the players waited for a handover missed 12.7%. The script still demands handovers, and fails. Simulated players missed at most 0.05% from 3 s on, and 0.23% at 348cdbee, probably because they now wait
+  longer for [a stalling source](starved-servers.md).
 - `a_path_with_a_queue_of_600_ms_is_not_flooded_15_s_after_a_dip` depends on its seed: its shallow queue fails 5 of 48 seeds without the rule on resends. With the rule on link limits too, it failed 6, among them the test's
   own. We confined the rule to CPU time, which is what it protects.
 

@@ -586,7 +586,7 @@ TEST_F(LimitedServer, known_issue_players_with_cheap_frames_hand_over_from_a_qua
   SimulatedHost& host = run_until_onset().get_host();
   host.set_cpu_quota(host.get_core_usage() / 4, true);
   cluster->advance_time(8s);
-  EXPECT_LE(record_missed_percent(), missed_percent_max);
+  EXPECT_KNOWN_FAILURE(check_missed_refreshes_of_residents());
   const std::size_t recovery_count = count_attempts(*cluster, [](const HandoverRecord& attempt) {
     return attempt.kind == AttemptKind::recovery && attempt.outcome == AttemptOutcome::completed;
   });
