@@ -129,6 +129,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [Stricter definitions of the figures](figure-definitions.md)
 - [Independent fault check](fault-check.md)
 - [Fuzzing](fuzzing.md)
+- [The tests under sanitizers](sanitizers.md)
 - [Sanitizers](sanitizers.md)
 - [Load generator](load-generator.md)
 - [Generated scenarios](scenario-generator.md)
