@@ -40,3 +40,19 @@ All six runs kept every promise, and none of their handovers froze.
 | Bytes per frame | 858, 865, 865 | 865, 874, 871 |
 
 The cost of about 8% is untraced.
+
+## The preset `faults`
+
+`scenario generate faults --seed 4701` has 2,000 players, four voters and 15 faults in 125 s. These are all its runs on real processes, on 16 cores beside builds and tests.
+
+| Commit | Stolen CPU time | Promises | Freeze p99, ms | Frozen handovers | Longest gap of an edge fault, ms |
+| --- | --- | --- | --- | --- | --- |
+| e6bce1fe | 52% | **Broke freeze, recovery, inputs and history,** by both checkers | 4,150 | 6,686 of 7,040 | 66,583 |
+| e6bce1fe | 7% | **Broke freeze,** by both checkers | 17 | 61 of 4,225 | 367 |
+| 09c43c4c | 1% | Held, by both checkers | 0 | 5 of 4,322 | 350 |
+| ef0c3495 | 2% | Held, by both checkers | 0 | 28 of 4,463 | 450 |
+
+In the second run, 55 handovers froze between 63.5 and 64.7 s, when several edges and the load generator were late at once. That was just after a voter's restart on an old disk, and did
+not recur, so we infer a stall of the machine. No change addressed it.
+
+`simulate --scenario` of e6bce1fe reports a p99 freeze of 283 ms, since it does not count `limit_cpu` as an edge's fault, as `run` does. The second checker found that every promise held in its history.
