@@ -55,6 +55,13 @@ The needless resends come from jitter. In simulation they are 1.3, 2.4 and 3.6% 
 The four undecided ones measure a freeze p99 of 17 ms at 13 to 28% stolen. The three scenarios (a backhaul of 30 ms, a leader that pauses
 repeatedly, a restart before the leader's death) pass in simulation. The applications woke late as often without a handover, and had a p99 of 0 apart from that.
 
+## Repeat on 24932bcf
+
+79 scripts, those of lost data, restores and most failures, ran again beside the whole test suite. 55 passed at once, and 15 in a later run. Under that load, two
+stopped play beside a dead voter, since another waited in the rejoin gate; with cores of their own they resumed within 1 s. None lost an input.
+Seven of the failures above recurred, one of them in one of two runs, and the 3,000 joins cost 0.31% without stolen time. The random faults and the ARP outages
+missed their preconditions, and have no result.
+
 ## Adaptations
 
 Each kept the script's verdict. No second reader has checked them.
