@@ -15,7 +15,7 @@ namespace twinrender {
 inline constexpr ProtocolVersions client_protocol_versions{.min = 8, .max = 8};
 
 /// Requests are padded to this size and replies never exceed them, so an unvalidated address gets no more than it sent.
-inline constexpr std::size_t handshake_plaintext_size = 192;
+inline constexpr std::size_t handshake_plaintext_size = 199;
 /// An attach request is padded to this size, which has room for Admission::site_id.
 inline constexpr std::size_t attach_plaintext_size = handshake_plaintext_size + site_id_size_max + 5;
 
