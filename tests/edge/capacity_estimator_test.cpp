@@ -9,6 +9,12 @@ constexpr Duration sample_interval = 50ms;
 constexpr std::uint64_t ticks_per_sample = 3;
 constexpr std::uint64_t frame_size = 1000;
 
+TEST(ExpectedWorkerCost, includes_the_h264_encoder_of_an_inline_renderer) {
+  const GameProfile profile{.frame_format = {128, 72}, .has_inline_renderers = true};
+  EXPECT_NEAR(get_expected_worker_cost_s({}, profile), 21e-6, 1e-6);
+  EXPECT_NEAR(get_expected_worker_cost_s({.codec_name = "h264"}, profile), 92e-6, 1e-6);
+}
+
 class CapacityEstimation : public testing::Test {
  protected:
   void record_load(Duration duration, std::uint64_t session_count, Duration frame_cost, double idle_load = 0) {

@@ -22,9 +22,12 @@ double get_expected_frame_cost_s(const EdgeSettings& settings, const GameProfile
 
 double get_expected_worker_cost_s(const EdgeSettings& settings, const GameProfile& profile) {
   const double frame_cost_s = get_expected_frame_cost_s(settings, profile);
-  const double encoding_cost_s = 1e-6 * GameProfile{}.expected_frame_cost_us +
-                                 encoding_s_per_pixel * static_cast<double>(profile.frame_format.get_luma_size());
-  return profile.has_inline_renderers ? frame_cost_s : std::min(frame_cost_s, encoding_cost_s);
+  const double h264_cost_s = encoding_s_per_pixel * static_cast<double>(profile.frame_format.get_luma_size());
+  const double worker_cost_s = profile.has_inline_renderers
+                                   ? frame_cost_s
+                                   : std::min(frame_cost_s, 1e-6 * GameProfile{}.expected_frame_cost_us + h264_cost_s);
+  // The operator chooses the codec, so the game's figure may omit it.
+  return settings.codec_name == "h264" ? std::max(worker_cost_s, h264_cost_s) : worker_cost_s;
 }
 
 CapacityEstimator::CapacityEstimator(const EdgeSettings& settings, const GameProfile& profile)
