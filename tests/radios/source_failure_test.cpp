@@ -216,7 +216,7 @@ TEST(SuddenLoss, over_99_percent_of_the_recoveries_take_under_2_s) {
 
 TEST(KnownIssue, recoveries_under_a_sudden_loss_of_45_percent_take_under_2_s) {
   std::ptrdiff_t late_count = 0;
-  for (std::uint64_t seed = 1; seed <= sudden_loss_seed_count && late_count == 0; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 10 * sudden_loss_seed_count && late_count == 0; ++seed) {
     late_count += count_late_recoveries(seed);
   }
   EXPECT_KNOWN_FAILURE(EXPECT_EQ(late_count, 0));
