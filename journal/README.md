@@ -16,6 +16,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [Thrashing](thrashing.md)
 - [Hedged recovery](hedged-recovery.md)
 - [Evacuations and drains](evacuation.md)
+- [Starved servers](starved-servers.md)
 - [Hosts that lose CPU time](stolen-time.md)
 - [Handovers under hard conditions, on real processes](handover-matrix.md)
 
@@ -128,6 +129,8 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [Checking a history without storing it](history-checking.md)
 - [Stricter definitions of the figures](figure-definitions.md)
 - [Independent fault check](fault-check.md)
+- [The upgrades and the tutorial, tried as written](upgrades-and-tutorial.md)
+- [The results of the reproduction scripts](reproduction-scripts.md)
 - [Fuzzing](fuzzing.md)
 - [The tests under sanitizers](sanitizers.md)
 - [Sanitizers](sanitizers.md)

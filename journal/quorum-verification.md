@@ -86,8 +86,8 @@ That makes 5,050, 20,100, 5,050 and 15,200 seeds on three, four, five and six vo
 
 | Seed | Cause | State |
 | --- | --- | --- |
-| 9007592 | By its trace, D on four voters. One voter is paused, and a duplicate of a second runs for 60 ms. The leader hears it and then the original, and enters the gate, while the fourth restarts on an empty disk. Play stops until the paused voter resumes, 4.4 s later. | Open. Only the case of three voters has a test. |
-| 9007463 | All voters restart, one stays dead and one has an empty disk. Frames resume 1.3 s after the third voter starts. A player's radio fails 0.7 s later, which is 9 ms after the limit of 2 s, and an input of the outage is still unacknowledged. | Open, without a test. Why those 0.7 s did not suffice is untraced. |
+| 9007592 | By its trace, D on four voters. One voter is paused, and a duplicate of a second runs for 60 ms. The leader hears it and then the original, and enters the gate, while the fourth restarts on an empty disk. Play stops until the paused voter resumes, 4.4 s later. | Open, with an expected-failure test. |
+| 9007463 | All voters restart, one stays dead and one has an empty disk. Frames resume 1.3 s after the third voter starts. A player's radio fails 0.7 s later, which is 9 ms after the limit of 2 s, and an input of the outage is still unacknowledged. | Open, with an expected-failure test. Why those 0.7 s did not suffice is untraced. |
 
 ## Real processes
 

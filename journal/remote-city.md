@@ -116,3 +116,34 @@ the earlier one in two. We did not trace the limit of 0.05% from 3 s on.
 
 The question for 256 machines of six cores: after those changes, where does the time go, and does the city keep its promises in two rush hours and in two runs with the event and the faults?
 The crowd has not passed three times, so these runs show the distance to the goal.
+
+This set of machines was much worse than the first: the median host lost 11 to 14% of its CPU time instead of 5%. The first run gave the weights, which left 23 machines empty. The first three runs were so far behind the earlier set
+that we replaced the second pair of long runs by a comparison with the earlier build on these machines. The runs are in this order.
+
+| Build, scenario, seed | Freeze p99 | Frozen handovers | Missed | Ungated switches | Overdue | Tap p99 | Pose age p50 / p99 | Bytes | Sessions per edge core | Most stolen, hosts over 30% |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| ef0c3495, 60 s, 501, equal weights | 367 | 1,905 of 12,602 | 1.52% | 478 | 14.3% | 524 | 52 / 252 | 1,157 | 286 | 72%, 37 |
+| ef0c3495, 120 s, 502 | 233 | 5,726 of 36,324 | 0.539% | 1428 | 12.8% | 230 | 102 / 152 | 1,047 | 289 | 52%, 26 |
+| ef0c3495, 120 s with the event and faults, 502 | 217 | 6,070 of 37,289 | 0.637% | 2367 | 12.7% | 2036 | 136 / 169 | 1,143 | 280 | 56%, 22 |
+| e6bce1fe, 60 s, 501 | 250 | 1,349 of 12,023 | 0.999% | 366 | 7.6% | 312 | 136 / 186 | 979 | 295 | 66%, 34 |
+| ef0c3495, the same | 417 | 2,867 of 14,949 | 0.764% | 267 | 13.2% | 265 | 136 / 186 | 1,030 | 287 | 65%, 42 |
+| ef0c3495, the same | 200 | 1,681 of 13,518 | 0.499% | 254 | 9.6% | 212 | 86 / 136 | 1,036 | 296 | 64%, 34 |
+| e6bce1fe, the same | 183 | 1,307 of 12,162 | 0.633% | 421 | 6.7% | 377 | 136 / 152 | 1,017 | 299 | 62%, 31 |
+
+**All seven broke the freeze promise.** In the first, second and fourth, starved load generators suspended players, which also broke the promises on history and recovery. In the first, 91 players had an input without an acknowledgement; we
+did not check that all were among the suspended. In the run with faults, one join took 2.5 s.
+
+**Leaving starved servers is a trade-off at this size.** Against the earlier build, the last four runs give:
+
+| Mean of two runs | e6bce1fe | ef0c3495 |
+| --- | --- | --- |
+| Missed refreshes | 0.82% | 0.63% |
+| Of those with a late edge, thousands | 432 | 333 |
+| Ungated switches | 394 | 261 |
+| Tap p99, ms | 345 | 239 |
+| Handovers from a slow source | 482 | 1,740 |
+| Frozen handovers | 11% | **16%** |
+| Overdue | 7% | **11%** |
+
+A player who leaves a freezing server nearly always freezes in that handover's window, so the move raises the handover freeze while it lowers the player's own freezes. We kept it, because players notice the latter. Two runs
+each do not resolve the missed refreshes: the ranges overlap. No run had only this change.

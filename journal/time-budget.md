@@ -76,3 +76,58 @@ the hypervisor took 20 to 57% of their time. By stolen time:
 - Half of a handover's time is the twin's [twelve live ticks](twin-warm-up.md) and its attach. Players do not see it.
 
 Two more runs on these machines, with weights and with faults, never started: we had fixed their start times before a file transfer that took longer. That wasted 120 core-hours.
+
+## After: ef0c3495, seed 501
+
+Players now [leave starved servers](starved-servers.md), and an edge waits for a late input. This is the better of two runs, on another and worse set of machines: 233 with weights, whose median lost 13% of its CPU time.
+[All runs](remote-city.md#the-city-on-the-final-code) include the earlier build on that set, whose better run is the last column. 1,681 of 13,518 handovers froze, and 0.50% of the refreshes were missed.
+
+| Request, ms | Limit | Median | Median / limit | p90 | p99 | Slowest | e6bce1fe: median, p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Join to first frame | 44 | 123 | 2.8 | 226 | 359 | 915 | 125, 309 |
+| Input to acknowledgement | 33 | 62 | 1.9 | 85 | 153 | 2,167 | 68, 273 |
+| Tap to display | 44 | 137 | 3.1 | 148 | 212 | 2,496 | 141, 377 |
+| Pose to display | 19 | 86 | 4.5 | 136 | 136 | 1,686 | 136, 152 |
+| Handover request to switch | 133 | 529 | 4.0 | 576 | 878 | 2,172 | 533, 913 |
+| Handover freeze | 0 | 0 | | 17 | 200 | 750 | 0, 183 |
+| Seal to commit | 2 | 3.2 | 1.6 | | 5.3 | 20 | 3.7, 43 |
+| Edge CPU time per displayed frame, mean µs | 11.6 | 56.4 | 4.9 | | | | 55.8 |
+
+| Hosts | Phase | Half of the hosts | 90% | Last |
+| --- | --- | --- | --- | --- |
+| logic | Launch to ready, s | 2.77 | 2.99 | 3.05 |
+| edge | Launch to ready, s | 3.07 | 3.82 | 4.59 |
+| edge | Request to the twin's first frame, mean ms | 274 | 290 | 315 |
+| edge | Request to switch, mean ms | 534 | 567 | 619 |
+| edge | Longest wait in the relay, ms | 24.3 | 71.2 | 159 |
+| edge | Missed refreshes, % | 0.128 | 1.17 | 21 |
+| player | Missed refreshes, % | 0.219 | 0.928 | 17 |
+
+| Hosts, % of their cores | Computing | System calls | Relay | Other programs and interrupts | Disk wait | Stolen | Idle | Threads waiting for a core | Missed refreshes |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| logic, first 18 | 5.3 | 2.6 | 0.1 | 10.8 | 0.3 | 7.3 | 73.6 | 1.8 | 0 |
+| edge, first 97 | 12 | 8.7 | 8.3 | 13.7 | 0 | 18.8 | 38.5 | 18.5 | 182,266 |
+| edge, last 10 | 8.9 | 7.7 | 6.8 | 6.6 | 0 | 30.2 | 39.8 | 16.5 | 287,852 |
+| player, first 98 | 13.4 | 3.4 | 0.1 | 13.4 | 0 | 13.5 | 56.2 | 2.2 | 224,114 |
+| player, last 10 | 14.3 | 4 | 0.1 | 11.7 | 0 | 28.1 | 41.8 | 4 | 246,004 |
+
+| Host | Missed, % | Main cause | Frames | Busy, % | Stolen, % | In its worst second |
+| --- | --- | --- | --- | --- | --- | --- |
+| edge, rank 54 | 0.0834 | client_late | 1,372,438 | 42.7 | 13.4 | 23.9 |
+| edge, rank 105 | 6.48 | client_late | 716,215 | 18.5 | 10.5 | 43.8 |
+| edge, rank 106 | 5.75 | edge_late | 848,976 | 30 | 45.2 | 67.1 |
+| edge, rank 107 | 21 | edge_late | 216,610 | 18.2 | 58.1 | 70.9 |
+| player, rank 55 | 0.25 | edge_late | 773,538 | 28.2 | 5.03 | 20.6 |
+| player, rank 106 | 1.52 | client_late | 976,453 | 32.1 | 7.74 | 55.2 |
+| player, rank 107 | 2.11 | client_late | 868,254 | 27.4 | 47.1 | 65 |
+| player, rank 108 | 17 | client_late | 677,640 | 22.7 | 57.9 | 70.7 |
+
+## What stands in the way
+
+Only the log is within twice its limit. [The logic tier's own tables](logic-tier-profile.md) cover the larger loads.
+
+- **A session has one server, and its frame one thread.** A stall of that virtual CPU beyond the playout delay of about 110 ms is a freeze, and the delay cannot grow without breaking the guard on taps. In the first run, no handover froze
+  through a late edge on the 92 hosts that lost under 10%. Moving the work comes too late for the handover that moves it. What remains is to repeat it: keep a twin running on a second host while the source stalls, and display
+  whichever frame arrives. That would double those sessions' cost and bytes, and was not built.
+- **The tunnel, the relay and system calls** take 31% of an edge host's cores, against 12% for computing. The first two belong to the test bed.
+- **Hosts of players stall too.** They had half of the frozen handovers in the first run, and a quarter in the second.
