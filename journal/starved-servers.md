@@ -25,7 +25,7 @@ One measure, `StallSum`, serves all three. [The manual](../docs/failures.md#a-st
 The limit of 149 ms rested on a prediction of each input's tick, made about 130 ms before the display. If a stall delayed the input by one tick, the frames that were already
 requested lacked it, and it appeared at the full state lag, about 190 ms after the tap. A margin on the prediction would cost every input a tick of slack. The request now names
 the input, and the edge waits for its state until the frame's deadline. With pauses of 80 ms every 3 s beside the short ones, the p99 fell from 166 to 149 ms, and with pauses of 100 ms from 191 to 159, since a tap at their start
-cannot arrive in time. The 149 ms were one seed's: over 16 seeds of ef0c3495, the p99 is 149 to 164 ms, and five are within 150. That test is now an expected failure. A slow uplink names none: the two bytes made recoveries at 64 kbit/s slower for 7 of 16 seeds, and faster for one.
+cannot arrive in time. The 149 ms were one seed's: over 16 seeds of ef0c3495, the p99 is 149 to 164 ms, and five are within 150. That test is now an expected failure. With pauses of 70 ms, six seeds have 149 ms, and 158 to 163 without the wait. A slow uplink names none: the two bytes made recoveries at 64 kbit/s slower for 7 of 16 seeds, and faster for one.
 
 ## Results
 

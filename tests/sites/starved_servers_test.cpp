@@ -121,20 +121,29 @@ TEST(StarvedServers, players_who_freeze_at_every_site_stay) {
   EXPECT_EQ(evaluation.get_figure("ungated_switch_count"), 0);
 }
 
-TEST(StarvedServers, known_issue_a_tap_that_a_pause_delays_is_still_displayed_within_150_ms) {
+/// Returns the highest p99 of five seeds. The pauses of pause_s, one in 3 s, add playout delay.
+double measure_tap_latency_ms(double pause_s) {
   Scenario scenario = create_residents(20, {1});
   add_stolen_time(scenario, 0, 0.1, 20);
-  // These pauses add playout delay. A tap at the start of a much longer one could not be displayed in time.
-  scenario.node_stalls.push_back({FaultTarget::edge_site, 0, 0.5, 20, 3, 0.08});
+  scenario.node_stalls.push_back({FaultTarget::edge_site, 0, 0.5, 20, 3, pause_s});
   double latency_max_ms = 0;
   for (; scenario.seed <= 5; ++scenario.seed) {
     SimulatedCluster cluster = start_cluster(scenario);
     cluster.run_to_end();
     latency_max_ms = std::max(latency_max_ms, record_figure(cluster.evaluate_run(), "tap_latency_p99_ms"));
   }
+  return latency_max_ms;
+}
+
+TEST(StarvedServers, a_tap_that_a_pause_of_70_ms_delays_is_still_displayed_within_150_ms) {
+  EXPECT_LE(measure_tap_latency_ms(0.07), 150);
+}
+
+TEST(StarvedServers, known_issue_a_tap_that_a_pause_of_80_ms_delays_is_still_displayed_within_150_ms) {
+  const double latency_ms = measure_tap_latency_ms(0.08);
   // The guard for stalls above 40 ms.
-  EXPECT_LE(latency_max_ms, 200);
-  EXPECT_KNOWN_FAILURE(EXPECT_LE(latency_max_ms, 150));
+  EXPECT_LE(latency_ms, 200);
+  EXPECT_KNOWN_FAILURE(EXPECT_LE(latency_ms, 150));
 }
 
 TEST(StarvedServers, stalls_of_the_radios_move_nobody_to_an_empty_sibling) {
