@@ -10,6 +10,8 @@
 namespace twinrender {
 namespace {
 
+/// Every protocol version pads its requests to at least this, which suffices for the reply to an unsupported version.
+constexpr std::size_t any_version_plaintext_size_min = 192;
 /// Far shorter than a closed session's tombstone, so a delayed request cannot reopen the session.
 constexpr Duration cookie_lifetime = 3s;
 
@@ -56,7 +58,7 @@ bool HandshakeServer::is_cookie_valid(TimePoint now, const Address& source, Sess
 
 bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, RoutingId routing_id, ByteView datagram) {
   const auto opened = now_unix_s_ ? open_handshake_request(token_keys_, datagram, random_) : std::nullopt;
-  if (!opened || opened->plaintext.size() < handshake_plaintext_size) {
+  if (!opened || opened->plaintext.size() < any_version_plaintext_size_min) {
     return false;
   }
   const std::uint64_t tag = *decode_message<std::uint64_t>(datagram.last(sizeof(std::uint64_t)));
@@ -73,6 +75,9 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Rout
   std::optional<HandshakeRequest> request = decode_message<HandshakeRequest>(plaintext);
   const std::optional<ProtocolVersion> version = client_protocol_versions.negotiate_version(
       {.min = request ? request->version_min : ProtocolVersion{}, .max = reply.prefix.version});
+  if (version && plaintext.size() < handshake_plaintext_size) {
+    return false;
+  }
   reply.prefix.version = version.value_or(client_protocol_versions.max);
   if (*now_unix_s_ >= token.expiry_unix_s) {
     // The sender has proved that it holds the token's key, and learns nothing of the site.

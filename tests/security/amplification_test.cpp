@@ -25,6 +25,17 @@ TEST_F(Amplification, handshake_reply_is_no_larger_than_a_request_of_any_size) {
   }
 }
 
+TEST_F(Amplification, shorter_request_of_an_unsupported_version_gets_a_reply_that_is_no_larger) {
+  HandshakeRequest request;
+  request.prefix.version = client_protocol_versions.min - 1;
+  Bytes plaintext = encode_message(request);
+  plaintext.resize(192);
+  const Bytes datagram = seal_handshake(DatagramType::handshake_request, credentials, plaintext, cluster.random);
+  const std::size_t reply_size = count_bytes(exchange_datagram(datagram, client_address), client_address);
+  EXPECT_GT(reply_size, 0U);
+  EXPECT_LE(reply_size, datagram.size());
+}
+
 TEST_F(Amplification, new_address_receives_no_more_than_it_sent_until_it_returns_the_challenge) {
   OpenStream stream = join_session(credentials);
   std::optional<PathChallenge> challenge;

@@ -27,7 +27,8 @@ double get_expected_worker_cost_s(const EdgeSettings& settings, const GameProfil
                                    ? frame_cost_s
                                    : std::min(frame_cost_s, 1e-6 * GameProfile{}.expected_frame_cost_us + h264_cost_s);
   // The operator chooses the codec, so the game's figure may omit it.
-  return settings.codec_name == "h264" ? std::max(worker_cost_s, h264_cost_s) : worker_cost_s;
+  const std::string& codec_name = settings.codec_name.empty() ? profile.default_codec_name : settings.codec_name;
+  return codec_name == "h264" ? std::max(worker_cost_s, h264_cost_s) : worker_cost_s;
 }
 
 CapacityEstimator::CapacityEstimator(const EdgeSettings& settings, const GameProfile& profile)
