@@ -131,7 +131,7 @@ that we replaced the second pair of long runs by a comparison with the earlier b
 | e6bce1fe, the same | 183 | 1,307 of 12,162 | 0.633% | 421 | 6.7% | 377 | 136 / 152 | 1,017 | 299 | 62%, 31 |
 
 **All seven broke the freeze promise.** In the first, second and fourth, starved load generators suspended players, which also broke the promises on history and recovery. In the first, 91 players had an input without an acknowledgement; we
-did not check that all were among the suspended. In the run with faults, one join took 2.5 s.
+did not check that all were among the suspended. In the run with faults, one join took 2.5 s, and the gaps of edge faults were 700 ms at p99. With late decodes, the two long runs had a p99 freeze of 400 and 650 ms.
 
 **Leaving starved servers is a trade-off at this size.** Against the earlier build, the last four runs give:
 

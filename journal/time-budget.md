@@ -12,7 +12,7 @@ The limits add mean times: 5 ms of emulated radio, 4.5 ms of emulated backhaul, 
 for the commit, half a refresh, and the device's 2 ms. A pose needs one whole refresh, and a handover needs its attach and the gate's six frames. The
 limit of a frame is the sum of its stages in a loop without sleeps, from [the study of the edge](edge-speed.md), which we did not repeat.
 
-## Before this round's last changes: e6bce1fe, seed 501
+## Before: e6bce1fe, seed 501
 
 The run broke the freeze promise, and kept the others. 369 of 11,126 handovers froze, and 0.33% of the refreshes were missed.
 
@@ -59,7 +59,7 @@ The run broke the freeze promise, and kept the others. 369 of 11,126 handovers f
 *First* and *last* order the hosts by their missed refreshes, and each miss appears once for its edge and once for its player. *System calls* and the relay are the sending and
 receiving, and *other programs* are mostly the tunnel. An idle edge waits for its next poll, 4 ms later. Threads that wait for a core are not a part of the 100%.
 
-**The machines mostly wait, and the misses are a long tail.** The last hosts were last because they were slower, not because they had more work: they were less busy than the median, and
+**The machines mostly wait, and the misses are a long tail.** The last hosts were last because they were slower, not because they had more work: they were at most a third busy, like the median, and
 the hypervisor took 20 to 57% of their time. By stolen time:
 
 | Stolen | Edge hosts | Their missed refreshes | Their frozen handovers | Of those, with a late edge | Player hosts | Their missed refreshes |
