@@ -81,9 +81,10 @@ Each kept the script's verdict. No second reader has checked them.
 
 ## Findings
 
-- **Recoveries on one worker are a regression.** At 24932bcf and 2% stolen, 65 of 97 players had as few as 27 frames/s, at a utilization of 0.32 on three workers.
+- **Recoveries on one worker were a regression.** At 24932bcf and 2% stolen, 65 of 97 players had as few as 27 frames/s, at a utilization of 0.32 on three workers.
   From reading, `ReservationPool` [packs workers](edge-speed.md) by the expected cost until it has measured one, and that omits H.264. Stolen time was the first, wrong guess.
-  Untried: packing only after a measurement, or never packing recoveries.
+  The expected cost now includes that encoder, and the script then passed with 99 players at 22% stolen time. Beside the test suite it still failed.
+  The estimate is 92 µs against about 280, and a game's own encoder must be in its stated cost. Untried: packing only after a measurement, or never packing recoveries.
 - With the proxy corrected, the long tunnel failed again. Its expected failure and that of the address change had been
   [replaced by looser tests](bugs/client/bounds-on-long-paths.md) while the manual kept both guarantees. They are restored.
 - Twelve restores of one cold copy pass without `recover`. With it, the second leaves the running edges without a feed: they have the first
