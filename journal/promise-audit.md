@@ -91,6 +91,7 @@ Another model that had written none of the code listed the promises again. It ad
 | 14 | The same, with learners | 16 cores, 9% stolen | 371 | 307,730 | 53,708 | 180,693 | None |
 | 15 | 09c43c4c, with the audit of fc5221fa | 16 cores, 7% stolen | 389 | 340,646 | 77,875 | 199,270 | None |
 | 16 | ef0c3495, without the upgrades and the activations of a format and content | 16 cores, 2% stolen | 197 | 197,518 | 61,516 | | None |
+| 402 | c808d1e8, with every step | 16 cores, 11% stolen | 462 | 391,218 | | | None |
 
 ### Missed events
 

@@ -32,7 +32,7 @@ The machine had 3 to 10 runnable threads per core, so tests on real processes ra
 timeouts, with repeated elections or TLS handshakes that never ended, and with no report. To save build time, the sources were concatenated into
 units of up to 14: the TSan program and its threaded tests then had 187 build steps instead of 678. That build is not in the repository.
 
-The figures are each test's last result, on e6bce1f or on 09c43c4 with the fixes above. **Later commits are not covered.**
+The figures are each test's last result, on e6bce1f or on 09c43c4 with the fixes above. Later commits had only the run at the end.
 
 | Build | Passed | Failed | Stopped by a timeout, with no report | Not run |
 | --- | --- | --- | --- | --- |
@@ -53,3 +53,6 @@ The figures are each test's last result, on e6bce1f or on 09c43c4 with the fixes
 | `gateway`, `sctp` | 6,228, 165,916 |
 | `storage`, after its fix | 60,064 |
 | The other 19 | 3,455 to 251,235 |
+
+At 35a908a9, the 524 tests with threads or processes passed under ASan and UBSan. Under TSan, 520 passed, and four upgrade tests timed out after 150 s on eight overloaded cores; they then
+passed in 11 to 21 s. No process wrote a report, also in three runs of `benchmark logic` and one of `faults`, which broke its promises on those cores. The simulations did not run again.
