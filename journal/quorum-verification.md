@@ -75,14 +75,15 @@ With the batches on f724cab and before, that is 4,850, 18,000, 4,650 and 14,600 
 
 The last fix leaves D open. There the duplicate never passes the gate, so nothing marks either process as the earlier one.
 
-The next batches ran on an oversubscribed machine, which left no CPU time for the rest. None lost an acknowledged input.
+The next batches ran on an oversubscribed machine. None lost an acknowledged input.
 
 | Code | Voters: first seed, count | Failures |
 | --- | --- | --- |
 | e6bce1f | 3: 9201400, 200. 5: 9301400, 400. 4: 9006000, 1,000. | None |
 | e6bce1f with the two fixes above | 4: 9007000, 1,100. 6: 9111100, 600. | 9007463, 9007592. Both also fail on e6bce1f. |
+| c808d1e8 | 6: 9120000, 4,800 | None |
 
-That makes 5,050, 20,100, 5,050 and 15,200 seeds on three, four, five and six voters. These totals include the seeds that failed, and many commits. **Six voters lack 4,800 of their 20,000.**
+That makes 5,050, 20,100, 5,050 and 20,000 seeds on three, four, five and six voters. These totals include the seeds that failed, and many commits.
 
 | Seed | Cause | State |
 | --- | --- | --- |
