@@ -1,5 +1,6 @@
 // The commands backup and restore.
 #include <future>
+#include <sstream>
 
 #include "cli/config_option.h"
 #include "cli/interrupt_notice.h"
@@ -9,6 +10,8 @@
 #include "daemon/backup_service.h"
 #include "daemon/cluster_admin.h"
 #include "daemon/node_conditions.h"
+#include "logic/backup/backup_migration.h"
+#include "logic/state/rules_chain.h"
 #include "runtime/descriptor.h"
 #include "runtime/system_random.h"
 
@@ -146,30 +149,57 @@ void save_replaced_world(const ClusterAdmin& admin, const fs::path& path, bool s
 
 /// A backup file whose checksum has been verified.
 struct VerifiedBackup {
-  std::ifstream stream;
+  std::unique_ptr<std::istream> stream;
   std::size_t size = 0;
   Backup header;
 };
 
-VerifiedBackup open_backup_file(const fs::path& path) {
-  VerifiedBackup file{open_input_file(path, std::numeric_limits<std::uintmax_t>::max())};
-  BackupDecoder decoder;
-  for (Bytes piece(file_piece_size); file.stream;) {
-    const auto size =
-        static_cast<std::size_t>(file.stream.read(reinterpret_cast<char*>(piece.data()), std::ssize(piece)).gcount());
-    decoder.decode_bytes(ByteView(piece).first(size));
-    file.size += size;
+/// Passes the whole stream to consume in pieces.
+void read_pieces(std::istream& stream, const std::function<void(ByteView)>& consume) {
+  stream.seekg(0);
+  for (Bytes piece(file_piece_size); stream;) {
+    const std::streamsize size = stream.read(reinterpret_cast<char*>(piece.data()), std::ssize(piece)).gcount();
+    consume(ByteView(piece).first(static_cast<std::size_t>(size)));
   }
+  stream.clear();
+}
+
+VerifiedBackup open_backup_file(const fs::path& path) {
+  VerifiedBackup file{
+      std::make_unique<std::ifstream>(open_input_file(path, std::numeric_limits<std::uintmax_t>::max()))};
+  BackupDecoder decoder;
+  read_pieces(*file.stream, [&](ByteView piece) {
+    decoder.decode_bytes(piece);
+    file.size += piece.size();
+  });
   file.header = decoder.finish_decoding();
-  file.stream.clear();
   return file;
+}
+
+/// Converts a backup of earlier rules to the leader's, if this program has both versions. Otherwise the leader converts
+/// it, and applies no entry while migrate_state() runs.
+void convert_rules(VerifiedBackup& file, const Game& game, const LogicStatus& leader) {
+  const RulesChain rules(game.get_logic());
+  const RulesVersion version = leader.replica.rules_version;
+  if (file.header.game_name != game.get_profile().name || file.header.rules_version >= version ||
+      rules.find_rules(file.header.rules_version) == nullptr || rules.find_rules(version) == nullptr) {
+    return;
+  }
+  ByteRope bytes;
+  read_pieces(*file.stream, [&](ByteView piece) { bytes.append_bytes(piece); });
+  bytes = encode_backup(migrate_backup(decode_backup(bytes), game, version, leader.statistics.applied_tick));
+  auto stream = std::make_unique<std::stringstream>();
+  bytes.visit_pieces(
+      [&](ByteView piece) { stream->write(reinterpret_cast<const char*>(piece.data()), std::ssize(piece)); });
+  file.stream = std::move(stream);
+  file.size = bytes.size();
 }
 
 /// Stages the file on a new leader, while the log retains the parts that earlier leaders have sent.
 void restage_restore(const AdminClient& client, std::uint64_t restore_id, bool allows_other_cluster,
                      VerifiedBackup& file) {
   std::future<void> staging = std::async(
-      std::launch::async, [&] { client.stage_restore(restore_id, allows_other_cluster, file.stream, file.size); });
+      std::launch::async, [&] { client.stage_restore(restore_id, allows_other_cluster, *file.stream, file.size); });
   while (staging.wait_for(keepalive_interval) != std::future_status::ready) {
     try {
       client.continue_restore(restore_id);
@@ -188,7 +218,7 @@ Tick submit_restore(const ClusterAdmin& admin, VerifiedBackup& file, bool allows
   LogicStatus leader;
   const auto send_request = [&](const AdminClient& client) {
     if (!staged_term) {
-      client.stage_restore(restore_id, allows_other_cluster, file.stream, file.size);
+      client.stage_restore(restore_id, allows_other_cluster, *file.stream, file.size);
       staged_term = leader.consensus.term;
     }
     try {
@@ -222,7 +252,7 @@ Tick submit_restore(const ClusterAdmin& admin, VerifiedBackup& file, bool allows
   return leader.replica.last_restore_tick;
 }
 
-void restore_backup(const ClusterAdmin& admin, const fs::path& path, const fs::path& save_path,
+void restore_backup(const ClusterAdmin& admin, const Game& game, const fs::path& path, const fs::path& save_path,
                     bool allows_other_cluster, const CLI::Option* timeout_option) {
   const Duration timeout = get_timeout(timeout_option);
   VerifiedBackup file = open_backup_file(path);
@@ -237,6 +267,7 @@ void restore_backup(const ClusterAdmin& admin, const fs::path& path, const fs::p
   if (const Tick earlier_tick = leader.replica.replaced_world_tick; earlier_tick != 0) {
     save_replaced_world(admin, choose_replaced_path(path, earlier_tick), false, timeout, earlier_tick);
   }
+  convert_rules(file, game, leader);
   const Duration transfer_time =
       from_seconds(timeout_option->empty() ? static_cast<double>(file.size) / restore_rate_min : 0);
   const Tick tick = submit_restore(admin, file, allows_other_cluster, timeout + transfer_time);
@@ -253,7 +284,7 @@ void restore_backup(const ClusterAdmin& admin, const fs::path& path, const fs::p
 
 }  // namespace
 
-void add_backup_commands(CLI::App& app, CommandContext& /*context*/) {
+void add_backup_commands(CLI::App& app, CommandContext& context) {
   CLI::App* backup = app.add_subcommand("backup", "Save the world of a running cluster to a file");
   set_config_callback(
       *backup,
@@ -286,8 +317,8 @@ void add_backup_commands(CLI::App& app, CommandContext& /*context*/) {
           ->description("Accept another cluster's backup although this world is not empty");
   const CLI::Option* timeout = add_timeout_option(*restore, 300);
   restore->get_option("--timeout")->description("Fail after this time; the default grows by 5 s per MB of the backup");
-  set_config_callback(*restore, [=](const ClusterConfig& config) {
-    restore_backup(ClusterAdmin(config), path->as<std::string>(), save_path->as<std::string>(),
+  set_config_callback(*restore, [=, &context](const ClusterConfig& config) {
+    restore_backup(ClusterAdmin(config), context.game, path->as<std::string>(), save_path->as<std::string>(),
                    allows_other_cluster->as<bool>(), timeout);
   });
 }

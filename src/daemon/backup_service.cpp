@@ -1,5 +1,7 @@
 #include "daemon/backup_service.h"
 
+#include <fmt/format.h>
+
 #include "daemon/event_loop_call.h"
 #include "daemon/node_conditions.h"
 #include "logic/backup/backup_migration.h"
@@ -66,8 +68,9 @@ bool BackupService::try_stage_restore(const RestoreOptions& options, const ByteR
   });
   Backup decoded = decode_backup(file);
   const Tick backup_tick = decoded.tick;
+  const auto call_rules = [this](const std::function<void()>& call) { complete_on_event_loop(local_node_, call); };
   RestoreRequest request{options.restore_id, options.is_staged,
-                         encode_backup(migrate_backup(decoded, game_, rules_version, tick))};
+                         encode_backup(migrate_backup(decoded, game_, rules_version, tick, call_rules))};
   // The checks need only the snapshot's format, and the event loop would free the rest.
   decoded.snapshot = decoded.snapshot.copy_bytes(0, snapshot_prefix_size);
   // The event loop may still run the request after a timeout of this call.
@@ -127,14 +130,27 @@ void submit_operator_request(LocalNode& local_node, LogicNode& node,
 
 std::optional<std::string> find_cluster_mismatch(const Backup& backup, ClusterId cluster_id,
                                                  const LogicStatistics& statistics) {
-  if (backup.cluster_id == cluster_id || (statistics.session_count == 0 && statistics.entity_count == 0)) {
+  // Revocations, the remaining part of a world, survive a restore.
+  const std::array<std::pair<std::uint64_t, const char*>, 6> counts{
+      {{statistics.session_count, "sessions"},
+       {statistics.entity_count, "entities"},
+       {statistics.timer_count, "timers"},
+       {statistics.record_count, "records"},
+       {statistics.event_count, "events"},
+       {statistics.backend_command_count, "backend commands"}}};
+  std::vector<std::string> contents;
+  for (const auto& [count, name] : counts) {
+    if (count > 0) {
+      contents.push_back(fmt::format("{} {}", count, name));
+    }
+  }
+  if (backup.cluster_id == cluster_id || contents.empty()) {
     return std::nullopt;
   }
   return fmt::format(
-      "the backup has cluster_id={}, and this cluster has cluster_id={} and a world with {} sessions and {} entities. "
+      "the backup has cluster_id={}, and this cluster has cluster_id={} and a world with {}. "
       "--allow-other-cluster replaces that world",
-      format_cluster_id(backup.cluster_id), format_cluster_id(cluster_id), statistics.session_count,
-      statistics.entity_count);
+      format_cluster_id(backup.cluster_id), format_cluster_id(cluster_id), fmt::join(contents, ", "));
 }
 
 }  // namespace twinrender

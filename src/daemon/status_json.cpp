@@ -126,7 +126,7 @@ TWINRENDER_DEFINE_JSON(LogicStatistics, applied_tick, session_count, instance_co
                        subscribed_edge_count, applied_input_count, dropped_command_count, malformed_message_count,
                        feed_byte_count, feed_snapshot_count, peer_byte_count, entry_size_limit, deferred_share,
                        speculated_input_count, repeated_input_count, input_apply_seconds, record_count,
-                       backend_command_count, event_count, refused_event_count, outbox_fill_ratio)
+                       backend_command_count, event_count, refused_event_count, outbox_fill_ratio, timer_count)
 TWINRENDER_DEFINE_JSON(LogicStatus, id, cluster_name, role, is_ready, cpu_seconds, certificate_expiry_unix_s,
                        conditions, consensus, diagnostics, replica, statistics, commit_latency, members, sites,
                        leased_site_ids, orphaned_session_count, timeline_memory_bytes)

@@ -842,6 +842,7 @@ LogicStatistics LogicNode::get_statistics() const {
           .session_count = state.get_sessions().get_session_count(),
           .instance_count = state.get_sessions().get_instance_count(),
           .entity_count = state.get_entities().get_entity_count(),
+          .timer_count = state.get_entities().get_timer_count(),
           .subscribed_edge_count = feed.subscribed_edge_count,
           .applied_input_count = state.get_applied_input_count(),
           .speculated_input_count = inputs.speculated_input_count,

@@ -36,6 +36,7 @@ struct LogicStatistics {
   std::size_t session_count = 0;
   std::size_t instance_count = 0;
   std::size_t entity_count = 0;
+  std::size_t timer_count = 0;
   std::size_t subscribed_edge_count = 0;
   std::uint64_t applied_input_count = 0;
   /// See ApplyStatistics.

@@ -12,6 +12,7 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <cstdio>
 #include <thread>
 
 #include "creatures/creatures_game.h"
@@ -31,8 +32,17 @@ std::chrono::milliseconds get_duration_variable(const char* name) {
   return std::chrono::milliseconds(std::stoi("0" + get_variable(name)));
 }
 
+/// Aborts if the rules, which are not thread-safe, are called on a second thread.
+void check_rules_thread() {
+  static const std::thread::id first_id = std::this_thread::get_id();
+  if (std::this_thread::get_id() != first_id) {
+    std::abort();
+  }
+}
+
 /// Scores the player's taps after the first paid_tap_count.
 void add_bonus(World& world, EntityId player_id, std::uint32_t paid_tap_count) {
+  check_rules_thread();
   Entity player = *world.find_entity(player_id);
   creatures::PlayerData data = creatures::get_player_data(player);
   data.score += 10 * (data.tap_count - paid_tap_count);
@@ -72,6 +82,9 @@ class DeclaredBonusRules final : public BonusRules {
   }
   /// Pays the bonus for the earlier taps.
   void migrate_state(World& world, std::span<const EntityId> entity_ids) const override {
+    check_rules_thread();
+    std::puts("migrate_state");
+    std::fflush(stdout);
     std::this_thread::sleep_for(get_duration_variable("TEST_MIGRATION_MS"));
     for (const EntityId id : entity_ids) {
       if ((id & game_entity_bit) == 0) {

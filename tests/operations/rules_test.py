@@ -3,8 +3,8 @@
 import shutil
 import unittest
 
-from cluster_fixture import wait_until
-from process_fixture import ProcessFixture
+from cluster_fixture import TIMEOUT_S, wait_until
+from process_fixture import NodeName, ProcessFixture
 
 
 class RulesTest(ProcessFixture):
@@ -89,6 +89,29 @@ class RulesTest(ProcessFixture):
             self.wait_until_ready(1, 2, 3)
             self.restart_node(node_id, "declared", TEST_MIGRATION_MS=str(600 + 200 * node_id))
         wait_until(lambda: "rules_version=2\n" in self.run_command("status", expected_statuses=(0, 1)))
+        self.wait_for_one_world(1, 2, 3)
+
+    def test_a_backup_of_earlier_rules_is_converted_on_the_thread_of_the_rules(self) -> None:
+        backup_path = self.directory / "world.backup"
+        self.run_command("backup", backup_path)
+        for node_id in (1, 2, 3):
+            self.wait_until_ready(1, 2, 3)
+            self.restart_node(node_id, "declared")
+        wait_until(lambda: "rules_version=2\n" in self.run_command("status", expected_statuses=(0, 1)))
+        self.wait_for_one_world(1, 2, 3)
+
+        def count_migrations(*names: NodeName) -> int:
+            return sum(self.get_log_path(name).read_text().count("migrate_state\n") for name in names)
+
+        # A command that has the rules converts the backup itself.
+        node_count = count_migrations(1, 2, 3)
+        command = self.start_process("restore", "restore", backup_path, "--config", self.config_path,
+                                     TEST_RULES="declared")
+        self.assertEqual(command.wait(TIMEOUT_S), 0)
+        self.assertEqual((count_migrations("restore"), count_migrations(1, 2, 3)), (1, node_count))
+        self.run_command("restore", backup_path)
+        self.assertGreater(count_migrations(1, 2, 3), node_count)
+        self.assertEqual([self.processes[node_id].poll() for node_id in (1, 2, 3)], [None] * 3)
         self.wait_for_one_world(1, 2, 3)
 
     def test_a_restore_is_refused_if_a_follower_has_dropped_the_backups_rules(self) -> None:

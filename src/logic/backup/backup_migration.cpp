@@ -4,8 +4,11 @@
 
 namespace twinrender {
 
-Backup migrate_backup(Backup backup, const Game& game, RulesVersion rules_version, Tick tick) {
-  LogicState state(game.get_profile(), game.get_logic());
+Backup migrate_backup(Backup backup, const Game& game, RulesVersion rules_version, Tick tick,
+                      const RulesExecutor& call_rules) {
+  std::unique_ptr<LogicState> owned_state;
+  call_rules([&] { owned_state = std::make_unique<LogicState>(game.get_profile(), game.get_logic()); });
+  LogicState& state = *owned_state;
   try {
     SnapshotLoader loader(state);
     backup.snapshot.visit_pieces([&](ByteView piece) { loader.load_bytes(piece); });
@@ -15,7 +18,9 @@ Backup migrate_backup(Backup backup, const Game& game, RulesVersion rules_versio
   }
   if (backup.game_name == game.get_profile().name && backup.rules_version < rules_version &&
       state.has_rules(backup.rules_version)) {
-    if (!state.try_migrate_rules(rules_version, std::max(tick, state.get_tick() + 1))) {
+    bool is_migrated = false;
+    call_rules([&] { is_migrated = state.try_migrate_rules(rules_version, std::max(tick, state.get_tick() + 1)); });
+    if (!is_migrated) {
       throw InputError(fmt::format("the backup cannot be converted from rules_version={} to {}: {}",
                                    backup.rules_version, rules_version, state.get_rule_failures().last_description));
     }

@@ -89,6 +89,7 @@ class EntityStore {
   void prefetch_entities(const std::ranges::range auto& ids) const { entities_.prefetch_records(ids); }
   [[nodiscard]] const Grid& get_grid() const { return grid_; }
   [[nodiscard]] std::size_t get_entity_count() const { return entities_.get_records().size(); }
+  [[nodiscard]] std::size_t get_timer_count() const { return timers_.get_records().size(); }
   /// Returns every id in ascending order.
   [[nodiscard]] std::vector<EntityId> list_entity_ids() const;
   /// Returns the hash of all entities and timers. It does not depend on the order of the changes that led to them.
