@@ -64,8 +64,8 @@ void add_node_commands(CLI::App& app, CommandContext& context, NodeHooks (*exten
                            ->require_subcommand(1)
                            ->add_subcommand("validate", "Check the file without starting a node");
   set_config_callback(*validate, [&context](const ClusterConfig& config) {
-    for (const EdgeConfig& edge_config : config.edges) {
-      check_edge_start(edge_config.settings, context.game);
+    for (const EdgeSettings& settings : config.list_edge_settings()) {
+      check_edge_start(settings, context.game);
     }
     std::ignore = get_common_video_settings(config, context.game);
     fmt::print("valid: {} logic nodes, {} edges\n", config.logic_nodes.size(), config.edges.size());

@@ -6,6 +6,7 @@ namespace twinrender::admin_paths {
 inline constexpr const char* liveness = "/healthz";
 inline constexpr const char* readiness = "/readyz";
 inline constexpr const char* metrics = "/metrics";
+inline constexpr const char* nonce = "/nonce";
 inline constexpr const char* status = "/status";
 inline constexpr const char* brief_status = "/status/brief";
 inline constexpr const char* profile = "/profile";

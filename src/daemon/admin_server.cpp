@@ -66,6 +66,10 @@ void add_routes(httplib::Server& server, const AdminRoutes& routes) {
   server.Get(admin_paths::request_time, [](const Request&, Response& response) {
     set_reply(response, 200, std::to_string(Clock::now().time_since_epoch() / 1ns));
   });
+  if (!routes.nonce.empty()) {
+    server.Get(admin_paths::nonce,
+               [nonce = routes.nonce](const Request&, Response& response) { set_reply(response, 200, nonce); });
+  }
   for (const auto& command : routes.commands) {
     add_post_route(server, command.first, [run = command.second](const Request&, const std::string& body, Response&) {
       const nlohmann::json request = parse_request_body(body);
@@ -87,12 +91,14 @@ void add_routes(httplib::Server& server, const AdminRoutes& routes) {
 }  // namespace
 
 AdminServer::AdminServer(const Address& bind_address, const std::string& secret, const AdminRoutes& routes)
-    : HttpServer({"admin_address",
-                  bind_address,
-                  thread_count,
-                  secret,
-                  {admin_paths::liveness, admin_paths::readiness, admin_paths::metrics},
-                  admin_paths::request_time},
-                 [&](httplib::Server& server) { add_routes(server, routes); }) {}
+    : HttpServer(
+          {.address_name = "admin_address",
+           .bind_address = bind_address,
+           .thread_count = thread_count,
+           .secret = secret,
+           .public_paths = {admin_paths::liveness, admin_paths::readiness, admin_paths::metrics, admin_paths::nonce},
+           .keep_alive_path = admin_paths::request_time,
+           .derived_secret = routes.admin_token},
+          [&](httplib::Server& server) { add_routes(server, routes); }) {}
 
 }  // namespace twinrender

@@ -26,6 +26,9 @@ struct AdminRoutes {
   std::map<std::string, std::function<ByteRope()>> downloads;
   std::function<void(const RestoreOptions&, const ByteRope&)> start_restore;
   AdminQueries queries;
+  /// Only an edge has these two. Anyone may read nonce. See derive_admin_token().
+  std::string nonce;
+  std::string admin_token;
 };
 
 /// Serves a node's admin API.

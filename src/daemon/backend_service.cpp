@@ -198,6 +198,8 @@ std::shared_ptr<const SiteList> BackendService::fetch_sites() {
   std::unique_lock lock(mutex_);
   if (Clock::now() >= sites_time_ + site_list_lifetime || sites_->empty()) {
     lock.unlock();
+    // Like every read, this empty one fails unless a quorum still confirms the node's state.
+    std::ignore = call_node<EventPage>(EventRequest{EventQuery{.event_count_max = 0}});
     SiteList sites = call_on_event_loop(local_node_, [&node = node_] {
       return node.get_consensus().get_status().is_caught_up ? node.get_state().list_advertised_sites() : SiteList();
     });

@@ -19,9 +19,9 @@ CommonVideoSettings get_common_video_settings(const ClusterConfig& config, const
   const auto get_codec_name = [&](const EdgeSettings& settings) {
     return settings.codec_name.empty() ? game.get_profile().default_codec_name : settings.codec_name;
   };
-  const EdgeSettings first = config.edges.empty() ? EdgeSettings{} : config.edges.front().settings;
-  for (const EdgeConfig& edge : config.edges) {
-    const EdgeSettings& settings = edge.settings;
+  const std::vector<EdgeSettings> edges = config.list_edge_settings();
+  const EdgeSettings& first = edges.front();
+  for (const EdgeSettings& settings : edges) {
     if (get_codec_name(settings) != get_codec_name(first)) {
       throw InputError(fmt::format("site {:?} has codec={:?} and the first site has codec={:?}; a client has one codec",
                                    settings.site.id, get_codec_name(settings), get_codec_name(first)));

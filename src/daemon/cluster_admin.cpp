@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "daemon/admin_paths.h"
+#include "daemon/admin_token.h"
 #include "daemon/keys.h"
 #include "daemon/node_conditions.h"
 #include "logic/consensus/membership.h"
@@ -18,6 +19,8 @@ namespace twinrender {
 namespace {
 
 constexpr Duration repeat_interval = 50ms;
+constexpr int unauthorized_status = 401;
+constexpr int not_found_status = 404;
 constexpr int discovery_round_count_max = 2;
 /// Outlasts an election, also one after the reconnections of a certificate renewal.
 constexpr Duration directory_timeout = 10s;
@@ -118,6 +121,27 @@ bool try_mark_down_edges(const LogicStatus& leader, const ClusterConfig& config,
     }
   }
   return std::ranges::none_of(replies, is_unavailable);
+}
+
+/// A successor or another host may have taken the address of a discovered edge that has crashed.
+void check_discovered_reply(const EdgeConfig& edge, std::string_view path, const HttpReply& reply) {
+  if (reply.status == unauthorized_status || reply.status == not_found_status) {
+    throw NodeUnavailableError(
+        fmt::format("{} refused {} with status {}, so it does not belong to site_id={}, or has another admin secret",
+                    edge.admin_address, path, reply.status, edge.settings.site.id));
+  }
+  check_http_reply(edge.admin_address, path, reply);
+}
+
+/// During an upgrade from 0.6.0, whose edges accept only the admin secret itself.
+EdgeStatus describe_edge_without_nonce(const EdgeConfig& edge, bool has_command) {
+  if (has_command) {
+    throw AdminError(fmt::format(
+        "site_id={} runs release 0.6.0 without an [[edge]] table, so this program sends it no command. Upgrade it, "
+        "or use the program of 0.6.0",
+        edge.settings.site.id));
+  }
+  return convert_to_status(*edge.heartbeat);
 }
 
 }  // namespace
@@ -228,22 +252,21 @@ void ClusterAdmin::check_cluster_name(const NodeConfig& node, const std::string&
 
 void ClusterAdmin::check_identity(const EdgeConfig& edge, const EdgeStatus& status) const {
   check_cluster_name(edge, status.cluster_name);
-  if (status.site.id == edge.settings.site.id) {
-    return;
+  if (status.site.id != edge.settings.site.id) {
+    throw AdminError(fmt::format("{} belongs to site_id={}, expected {}", edge.admin_address, status.site.id,
+                                 edge.settings.site.id));
   }
-  const std::string text =
-      fmt::format("{} belongs to site_id={}, expected {}", edge.admin_address, status.site.id, edge.settings.site.id);
-  // A successor may have taken the address of an edge that has crashed.
-  if (edge.is_discovered) {
-    throw NodeUnavailableError(text);
-  }
-  throw AdminError(text);
 }
 
 EdgeStatus ClusterAdmin::query_edge(const EdgeConfig& edge) const {
-  EdgeStatus status = create_client(edge).get_edge_status();
-  check_identity(edge, status);
-  return status;
+  NodeReply<EdgeStatus> reply = std::move(query_edges({&edge, 1}, nullptr).front());
+  if (reply.status) {
+    return *std::move(reply.status);
+  }
+  if (is_unavailable(reply)) {
+    throw NodeUnavailableError(reply.error);
+  }
+  throw AdminError(reply.error);
 }
 
 LogicStatus ClusterAdmin::query_logic_node(const LogicConfig& node, bool is_brief) const {
@@ -263,19 +286,49 @@ std::vector<NodeReply<TimelineReply>> ClusterAdmin::query_timelines(const Timeli
   });
 }
 
-EdgeReplies ClusterAdmin::query_edges(const Command& command) const {
-  std::vector<std::vector<Address>> servers;
-  for (const auto& [addresses, error, failure] : query_in_parallel<std::vector<Address>>(
-           config_.edges, [](const EdgeConfig& edge) { return resolve_addresses(edge.admin_address); })) {
-    servers.push_back(addresses.value_or(std::vector<Address>{}));
+std::vector<HttpTarget> ClusterAdmin::find_targets(std::span<const EdgeConfig> edges,
+                                                   std::vector<HttpReply>& nonce_replies) const {
+  const AddressReplies addresses = query_in_parallel<std::vector<Address>>(
+      edges, [](const EdgeConfig& edge) { return resolve_addresses(edge.admin_address); });
+  std::vector<HttpTarget> targets(edges.size());
+  std::vector<HttpTarget> nonce_targets(edges.size());
+  for (std::size_t index = 0; index < edges.size(); ++index) {
+    const std::vector<Address> resolved = addresses[index].status.value_or(std::vector<Address>{});
+    if (edges[index].is_discovered) {
+      nonce_targets[index].addresses = resolved;
+    } else {
+      targets[index] = {resolved, secret_};
+    }
   }
-  const std::vector<HttpReply> replies = get_concurrently(servers, admin_paths::status, secret_, admin_timeout);
+  nonce_replies = get_concurrently(nonce_targets, admin_paths::nonce, admin_timeout);
+  for (std::size_t index = 0; index < edges.size(); ++index) {
+    if (const EdgeConfig& edge = edges[index]; nonce_replies[index].status == 200) {
+      targets[index] = {
+          std::move(nonce_targets[index].addresses),
+          derive_admin_token(secret_, nonce_replies[index].body, edge.settings.site.id, edge.admin_address)};
+    }
+  }
+  return targets;
+}
+
+EdgeReplies ClusterAdmin::query_edges(std::span<const EdgeConfig> edges, const Command& command) const {
+  std::vector<HttpReply> nonce_replies;
+  const std::vector<HttpTarget> targets = find_targets(edges, nonce_replies);
+  const std::vector<HttpReply> replies = get_concurrently(targets, admin_paths::status, admin_timeout);
   // Only the edges that have answered can occupy a thread.
-  return query_in_parallel<EdgeStatus>(config_.edges, [&](const EdgeConfig& edge) {
-    EdgeStatus status = parse_edge_status(edge.admin_address, replies[&edge - config_.edges.data()]);
+  return query_in_parallel<EdgeStatus>(edges, [&](const EdgeConfig& edge) {
+    const auto index = static_cast<std::size_t>(&edge - edges.data());
+    if (edge.is_discovered) {
+      if (nonce_replies[index].status == unauthorized_status && edge.heartbeat) {
+        return describe_edge_without_nonce(edge, command != nullptr);
+      }
+      check_discovered_reply(edge, admin_paths::nonce, nonce_replies[index]);
+      check_discovered_reply(edge, admin_paths::status, replies[index]);
+    }
+    EdgeStatus status = parse_edge_status(edge.admin_address, replies[index]);
     check_identity(edge, status);
     if (command) {
-      const AdminClient client = create_client(edge);
+      const AdminClient client(edge.admin_address, targets[index].bearer_token);
       command(client);
       status = client.get_edge_status();
     }

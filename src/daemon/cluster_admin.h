@@ -62,11 +62,13 @@ class ClusterAdmin {
   [[nodiscard]] EdgeStatus query_edge(const EdgeConfig& edge) const;
   [[nodiscard]] LogicStatus query_logic_node(const LogicConfig& node, bool is_brief = false) const;
   /// It does not check which node answers.
-  [[nodiscard]] AdminClient create_client(const NodeConfig& node) const { return {node.admin_address, secret_}; }
+  [[nodiscard]] AdminClient create_client(const LogicConfig& node) const { return {node.admin_address, secret_}; }
   /// Returns each logic node's events that match query.
   [[nodiscard]] std::vector<NodeReply<TimelineReply>> query_timelines(const TimelineQuery& query) const;
   /// Both query the configuration's nodes in parallel, run command if there is one, and return the status afterwards.
-  [[nodiscard]] EdgeReplies query_edges(const Command& command = nullptr) const;
+  [[nodiscard]] EdgeReplies query_edges(const Command& command = nullptr) const {
+    return query_edges(config_.edges, command);
+  }
   [[nodiscard]] LogicReplies query_logic_nodes(const Command& command = nullptr) const;
   /// Returns an error for each node that only the leader knows; see add_unlisted_nodes(). Without a leader, it returns
   /// that error as an edge's.
@@ -92,6 +94,11 @@ class ClusterAdmin {
                         Duration timeout, const std::string& timeout_cause = "the change has not committed") const;
 
  private:
+  /// Returns the addresses and the bearer token for each of edges. A discovered edge that has sent no nonce gets no
+  /// address, and nonce_replies has its reply.
+  [[nodiscard]] std::vector<HttpTarget> find_targets(std::span<const EdgeConfig> edges,
+                                                     std::vector<HttpReply>& nonce_replies) const;
+  [[nodiscard]] EdgeReplies query_edges(std::span<const EdgeConfig> edges, const Command& command) const;
   void check_cluster_name(const NodeConfig& node, const std::string& cluster_name) const;
   void check_identity(const EdgeConfig& edge, const EdgeStatus& status) const;
 

@@ -68,10 +68,9 @@ class ConfigReader {
       reader.read_other_table(create_table(*own_edge), "the edge's flags", add_edge, edge_defaults_key);
       config_.edges.back().settings.is_ephemeral = true;
     } else if (config_.edges.empty()) {
-      // Validates the defaults.
       reader.read_other_table(
           create_table({.site_id = "edge", .address = "edge:1"}), "[edge_defaults]",
-          [&](TomlReader& table) { std::ignore = read_edge(table); }, edge_defaults_key);
+          [&](TomlReader& table) { config_.fleet_settings = read_edge(table).settings; }, edge_defaults_key);
     }
     return std::move(config_);
   }
@@ -226,6 +225,12 @@ const LogicConfig& ClusterConfig::get_logic_node(NodeId id) const {
     throw InputError(fmt::format("the configuration has no [[logic]] table with id={}", id));
   }
   return *node;
+}
+
+std::vector<EdgeSettings> ClusterConfig::list_edge_settings() const {
+  std::vector<EdgeSettings> settings;
+  std::ranges::transform(edges, std::back_inserter(settings), &EdgeConfig::settings);
+  return settings.empty() ? std::vector{fleet_settings} : settings;
 }
 
 const EdgeConfig* ClusterConfig::find_edge(std::string_view site_id) const {

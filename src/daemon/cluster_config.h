@@ -3,12 +3,15 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 
 #include "edge/edge_settings.h"
 #include "logic/consensus/consensus.h"
 #include "runtime/udp_socket.h"
 
 namespace twinrender {
+
+struct EdgeHeartbeat;
 
 struct NodeConfig {
   /// Where other nodes or clients reach this node: TCP for a logic node, UDP for an edge.
@@ -59,6 +62,8 @@ struct EdgeConfig : NodeConfig {
   std::size_t max_browser_connections = 1024;
   /// It comes from the edge's heartbeat, and has only the addresses, the site and the stream's format.
   bool is_discovered = false;
+  /// Of a discovered edge, unless it is older than heartbeat_timeout.
+  std::shared_ptr<const EdgeHeartbeat> heartbeat;
 };
 
 struct ClusterConfig {
@@ -75,7 +80,11 @@ struct ClusterConfig {
   Tick first_tick = 1;
   std::vector<LogicConfig> logic_nodes;
   std::vector<EdgeConfig> edges;
+  /// What [edge_defaults] gives an edge, if the file has no [[edge]] table.
+  EdgeSettings fleet_settings;
 
+  /// Returns the settings of the edges, or fleet_settings if there is none.
+  [[nodiscard]] std::vector<EdgeSettings> list_edge_settings() const;
   [[nodiscard]] const EdgeConfig* find_edge(std::string_view site_id) const;
   /// Both throw InputError if there is no such node.
   [[nodiscard]] const LogicConfig& get_logic_node(NodeId id) const;

@@ -46,12 +46,13 @@ void parse_reply(std::string_view text, HttpReply& reply) {
 
 class Request {
  public:
-  /// message and reply outlive this object.
-  Request(asio::io_context& io_context, std::span<const Address> addresses, const std::string& message,
-          HttpReply& reply)
-      : socket_(io_context), message_(message), reply_(reply) {
+  /// reply outlives this object.
+  Request(asio::io_context& io_context, const HttpTarget& server, std::string_view path, HttpReply& reply)
+      : socket_(io_context),
+        message_(fmt::format("GET {} HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", path, server.bearer_token)),
+        reply_(reply) {
     std::vector<tcp::endpoint> endpoints;
-    for (const Address& address : addresses) {
+    for (const Address& address : server.addresses) {
       endpoints.emplace_back(asio::ip::make_address(format_host(address)), address.port);
     }
     asio::async_connect(socket_, endpoints, [this](std::error_code error, const tcp::endpoint&) {
@@ -98,7 +99,7 @@ class Request {
   }
 
   tcp::socket socket_;
-  const std::string& message_;
+  std::string message_;
   HttpReply& reply_;
   TimePoint start_time_ = Clock::now();
   TimePoint progress_time_ = start_time_;
@@ -109,9 +110,7 @@ class Request {
 
 }  // namespace
 
-std::vector<HttpReply> get_concurrently(std::span<const std::vector<Address>> servers, std::string_view path,
-                                        std::string_view bearer_token, Duration timeout) {
-  const std::string message = fmt::format("GET {} HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", path, bearer_token);
+std::vector<HttpReply> get_concurrently(std::span<const HttpTarget> servers, std::string_view path, Duration timeout) {
   const std::size_t request_count_max = get_request_count_max();
   std::vector<HttpReply> replies(servers.size());
   asio::io_context io_context{1};
@@ -125,7 +124,7 @@ std::vector<HttpReply> get_concurrently(std::span<const std::vector<Address>> se
     }
     for (; index < servers.size() && young_count < window_request_count && requests.size() < request_count_max;
          ++index, ++young_count) {
-      requests.emplace_back(io_context, servers[index], message, replies[index]);
+      requests.emplace_back(io_context, servers[index], path, replies[index]);
     }
     io_context.restart();
     io_context.run_for(check_interval);

@@ -15,10 +15,14 @@ struct HttpReply {
   std::string body;
 };
 
+struct HttpTarget {
+  std::vector<Address> addresses;  ///< Alternatives. Without any, the request fails at once.
+  std::string bearer_token;
+};
+
 /// Sends one GET to each server from a single thread, so that any number of silent servers costs about one timeout.
-/// A server is a list of alternative addresses. timeout applies to connecting and to each read.
-[[nodiscard]] std::vector<HttpReply> get_concurrently(std::span<const std::vector<Address>> servers,
-                                                      std::string_view path, std::string_view bearer_token,
+/// timeout applies to connecting and to each read.
+[[nodiscard]] std::vector<HttpReply> get_concurrently(std::span<const HttpTarget> servers, std::string_view path,
                                                       Duration timeout);
 
 }  // namespace twinrender

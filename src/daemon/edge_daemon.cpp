@@ -2,6 +2,7 @@
 
 #include "daemon/admin_paths.h"
 #include "daemon/admin_requests.h"
+#include "daemon/admin_token.h"
 #include "daemon/daemons.h"
 #include "daemon/edge_recorder.h"
 #include "daemon/edge_start_check.h"
@@ -322,10 +323,14 @@ class EdgeDaemon {
   }
 
   AdminRoutes make_routes() {
-    AdminRoutes routes{.is_ready = [this] { return fetch_status().is_ready(); },
-                       .format_metrics = [this] { return recorder_.get_metrics().format_metrics(fetch_status()); },
-                       .get_status = [this] { return json(fetch_status()); },
-                       .commands = hooks_.commands};
+    AdminRoutes routes{
+        .is_ready = [this] { return fetch_status().is_ready(); },
+        .format_metrics = [this] { return recorder_.get_metrics().format_metrics(fetch_status()); },
+        .get_status = [this] { return json(fetch_status()); },
+        .commands = hooks_.commands,
+        .nonce = fmt::format("{:016x}{:016x}", random_.draw<std::uint64_t>(), random_.draw<std::uint64_t>())};
+    routes.admin_token = derive_admin_token(load_admin_secret(cluster_.keys_directory), routes.nonce, settings_.site.id,
+                                            get_advertised_admin_address(config_, settings_.site.address));
     routes.commands[admin_paths::start_drain] = [this](const json& body) {
       const double rate = parse_drain_rate(body, config_.drain_sessions_per_s);
       call_on_event_loop(local_node_, [this, rate] { start_drain(rate); });

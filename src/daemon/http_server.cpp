@@ -138,15 +138,20 @@ void handle_exception(const Request& /*request*/, Response& response, std::excep
   }
 }
 
-bool has_secret(const Request& request, const std::string& secret) {
-  const std::string expected = "Bearer " + secret;
+bool has_bearer_token(const Request& request, const std::string& token) {
+  const std::string expected = "Bearer " + token;
   const std::string actual = request.get_header_value("Authorization");
   return actual.size() == expected.size() && CRYPTO_memcmp(actual.data(), expected.data(), expected.size()) == 0;
 }
 
+bool has_secret(const Request& request, const HttpSettings& settings) {
+  return has_bearer_token(request, settings.secret) ||
+         (!settings.derived_secret.empty() && has_bearer_token(request, settings.derived_secret));
+}
+
 bool is_authorized(const HttpSettings& settings, const Request& request) {
   return ((request.method == "GET" || request.method == "HEAD") && settings.public_paths.contains(request.path)) ||
-         has_secret(request, settings.secret);
+         has_secret(request, settings);
 }
 
 /// The library buffers a body of any size before it finds that no route takes it.
@@ -299,7 +304,7 @@ class HttpServer::Implementation : private RoutedServer {
     bool is_reusable = false;
     const bool has_replied = process_request(stream, is_last_request, is_closed, [&](Request& request) {
       normalize_request(request);
-      const bool is_trusted = has_secret(request, settings_.secret);
+      const bool is_trusted = has_secret(request, settings_);
       stream.set_write_timeout(is_trusted ? authorized_write_timeout : socket_timeout);
       is_reusable = is_trusted && is_body_consumed(request);
       if (!is_reusable) {

@@ -35,6 +35,8 @@ struct HttpSettings {
   bool is_persistent = false;
   /// If it is set, the server speaks only HTTPS.
   std::function<TlsSession()> create_tls_session;
+  /// Unless it is empty, it is accepted like secret.
+  std::string derived_secret;
 };
 
 inline constexpr std::size_t request_body_size_max = 64U << 10U;

@@ -50,6 +50,15 @@ class BackendProcessTest(ProcessFixture):
     def get_address(self, node_id: int) -> str:
         return f"{self.host}:{self.get_port(node_id) + BACKEND_PORT_OFFSET}"
 
+    def start_fleet_edge(self, site_id: str, longitude: float, **environment: str) -> None:
+        if site_id not in self.site_ids:
+            self.site_ids.append(site_id)
+        port = self.get_port(site_id)
+        self.start_process(site_id, "edge", "--config", self.config_path, "--site", site_id, "--latitude", 0,
+                           "--longitude", longitude, "--address", f"{self.host}:{port}",
+                           "--admin-address", f"{self.host}:{port + ADMIN_PORT_OFFSET}", **environment)
+        self.wait_until_ready(site_id)
+
     def read_secret(self, name: str = "backend_secret") -> str:
         return (self.keys_directory / name).read_text().strip()
 
@@ -138,6 +147,27 @@ class BackendProcessTest(ProcessFixture):
         self.assertEqual(self.send_request("/v1/credentials", renewal)[0], 503)
         self.start_ready_nodes(2, 3)
         self.call_api("/v1/credentials", renewal)
+
+    def test_node_without_a_quorum_stops_answering_logins(self) -> None:
+        """Its list of sites may be outdated."""
+        self.start_cluster()
+        login = {"account_id": 1, "latitude": 0, "longitude": 0}
+        self.call_api("/v1/credentials", login)
+        self.kill_processes(2, 3)
+        wait_until(lambda: self.send_request("/v1/credentials", login)[0] == 503)
+        self.start_ready_nodes(2, 3)
+        self.call_api("/v1/credentials", login)
+
+    def test_a_login_has_the_video_settings_of_a_fleet(self) -> None:
+        self.site_ids = []
+        self.write_config([1])
+        self.config_path.write_text(
+            f'{self.config_path.read_text()}\n[edge_defaults]\ncodec = "tile"\nframe_scale = 2\n')
+        self.run_command("keys", "generate")
+        self.start_node(1, "--bootstrap")
+        self.start_fleet_edge("a", 0)
+        settings = self.call_api("/v1/credentials", {"account_id": 1, "latitude": 0, "longitude": 0})
+        self.assertEqual((settings["codec"], settings["frame_format"]["width"]), ("tile", 256))
 
     def test_bad_requests_are_refused_with_their_cause_and_have_no_effect(self) -> None:
         self.start_cluster([1])

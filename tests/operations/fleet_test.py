@@ -1,11 +1,15 @@
 """Edges that have no table: they take their identity from flags or the environment."""
 
+import http.server
 import json
 import socket
+import threading
 import time
 import unittest
+import urllib.error
+import urllib.request
 
-from cluster_fixture import SITE_SPACING_DEGREES, TIMEOUT_S, request_api, wait_until
+from cluster_fixture import SITE_SPACING_DEGREES, TIMEOUT_S, open_url, request_api, wait_until
 from process_fixture import ADMIN_PORT_OFFSET, ProcessFixture
 
 
@@ -73,6 +77,45 @@ class FleetTest(ProcessFixture):
         self.kill_processes(1)
         wait_until(lambda: [site["state"] for site in request_api(url, "api/cluster")["sites"]]
                    == ["draining", "unreachable", "not ready"])
+
+    def test_the_next_owner_of_a_crashed_edges_address_gets_no_usable_credential(self) -> None:
+        self.start_fleet()
+        secret = (self.cluster_directory / "keys/admin_secret").read_text().strip()
+        ports = {site_id: self.get_port(site_id) + ADMIN_PORT_OFFSET for site_id in self.site_ids}
+        wait_until(lambda: all("status" in edge for edge in json.loads(self.run_command(
+            "status", "--json", expected_statuses=(0, 1)))["edges"]))
+        live_nonce = open_url(f"http://{self.host}:{ports['a-0']}/nonce")
+        self.kill_processes("b-0")
+        authorizations: set[str] = set()
+
+        class RecordingHandler(http.server.BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                authorizations.add(self.headers["Authorization"].strip())
+                self.send_response(200)
+                self.end_headers()
+                self.wfile.write(live_nonce)
+
+        with http.server.ThreadingHTTPServer((self.host, ports["b-0"]), RecordingHandler) as server:
+            threading.Thread(target=server.serve_forever, daemon=True).start()
+            for command in (["status"], ["keys", "reload"], ["migrations", "pause"], ["drain", "b-0"]):
+                self.run_command(*command, expected_statuses=(1,))
+            server.shutdown()
+        self.assertEqual(len(authorizations - {"Bearer"}), 1)
+        self.assertNotIn(secret, " ".join(authorizations))
+
+        self.start_edge("b-0")
+        for port in (*ports.values(), self.get_port(1) + ADMIN_PORT_OFFSET):
+            for authorization in authorizations:
+                with self.assertRaisesRegex(urllib.error.HTTPError, "401"):
+                    open_url(urllib.request.Request(f"http://{self.host}:{port}/status",
+                                                    headers={"Authorization": authorization}))
+        self.assertIn("b-0 is empty", self.run_command("drain", "b-0"))
+
+    def test_validation_checks_that_an_edge_can_start_with_the_defaults(self) -> None:
+        self.site_ids = []
+        self.write_config([1])
+        self.config_path.write_text(f'{self.config_path.read_text()}\n[edge_defaults]\ncodec = "h265"\n')
+        self.assertIn("h265", self.run_command("config", "validate", expected_statuses=(2,)))
 
     def test_edge_flags_are_validated_like_a_table(self) -> None:
         self.write_config([1])

@@ -6,16 +6,11 @@
 
 namespace twinrender {
 
-namespace {
-
-/// A wildcard names no machine, so the advertised address's host replaces it.
 std::string get_advertised_admin_address(const EdgeConfig& config, Address site_address) {
   const auto [host, port] = split_address(config.admin_address);
   site_address.port = port;
   return host == "0.0.0.0" || host == "::" ? format_address(site_address) : config.admin_address;
 }
-
-}  // namespace
 
 EdgeHeartbeat create_heartbeat(const EdgeConfig& config, const EdgeStatus& status) {
   const EdgeStatistics& statistics = status.statistics;
@@ -108,6 +103,9 @@ void add_discovered_edges(const Heartbeats& heartbeats, const SiteList& director
   for (const auto& [site_id, stored] : heartbeats) {
     if (!configured_ids.contains(site_id) && is_discoverable(stored, directory)) {
       config.edges.push_back(convert_to_config(stored.heartbeat));
+      if (stored.age < heartbeat_timeout) {
+        config.edges.back().heartbeat = std::make_shared<EdgeHeartbeat>(stored.heartbeat);
+      }
     }
   }
 }

@@ -11,6 +11,8 @@ inline constexpr Duration heartbeat_interval = 500ms;
 /// An edge whose last heartbeat is older has failed, or has lost the logic tier.
 inline constexpr Duration heartbeat_timeout = 5 * heartbeat_interval / 2;
 
+/// A wildcard names no machine, so the host of site_address replaces it.
+[[nodiscard]] std::string get_advertised_admin_address(const EdgeConfig& config, Address site_address);
 [[nodiscard]] EdgeHeartbeat create_heartbeat(const EdgeConfig& config, const EdgeStatus& status);
 /// The fields that a heartbeat lacks keep their defaults, in both.
 [[nodiscard]] EdgeStatus convert_to_status(const EdgeHeartbeat& heartbeat);
