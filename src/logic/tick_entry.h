@@ -6,7 +6,7 @@ namespace twinrender {
 
 /// This build's newest FormatVersion. An entry is applied as the release that introduced its version applied it. A
 /// leader uses a newer version than the log's only once the operator has activated it. See docs/protocol.md.
-inline constexpr FormatVersion tick_entry_version = 8;
+inline constexpr FormatVersion tick_entry_version = 9;
 /// The first version with the tagged encoding. decode_entry() also reads the older ones.
 inline constexpr FormatVersion tagged_entry_version_min = 8;
 
@@ -91,7 +91,7 @@ inline constexpr std::size_t command_batch_size = 32;
 }
 
 /// Returns the first version whose entries can hold command. A new command declares it:
-///   static constexpr FormatVersion format_version = 9;
+///   static constexpr FormatVersion format_version = 10;
 [[nodiscard]] FormatVersion get_format_version(const Command& command);
 /// Checks the limits that do not depend on state.
 [[nodiscard]] bool is_valid_command(const Command& command);

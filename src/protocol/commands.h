@@ -69,13 +69,17 @@ struct AttachCommand {
   }
 };
 
-/// Ends exactly this instance, on whichever edge it is.
+/// Ends exactly this instance.
 struct DetachCommand {
   SessionId session_id = 0;
   StreamEpoch epoch = 0;
   IncarnationId incarnation_id = 0;
+  /// The instance's edge, or 0 for any. Two edges may have admitted one epoch, of which the log has accepted one.
+  BootId boot_id = 0;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.session_id, self.epoch, self.incarnation_id); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.session_id, self.epoch, self.incarnation_id, Since(9, self.boot_id));
+  }
 };
 
 /// The longest time between the commands that an edge submits for a client that it hears.
@@ -93,8 +97,12 @@ struct CloseCommand {
   SessionId session_id = 0;
   StreamEpoch epoch = 0;
   IncarnationId incarnation_id = 0;
+  /// A leader drops the command unless it has the incarnation's inputs up to this one. The state ignores it.
+  InputSequence last_sequence = 0;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.session_id, self.epoch, self.incarnation_id); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.session_id, self.epoch, self.incarnation_id, Since(9, self.last_sequence));
+  }
 };
 
 /// Adds or replaces a site in the directory and renews boot_id's lease on its id, unless another edge holds the lease.
