@@ -77,6 +77,37 @@ TEST_F(LoadDelayTest, recoveries_that_empty_a_small_pool_move_on_to_a_larger_one
   EXPECT_LT(evaluation.get_figure("recovery_max_ms"), 1000);
 }
 
+class WaitingHandoverTest : public LoadDelayTest {
+ protected:
+  /// Returns once 6 of the 14 twins at s2 wait for a load, beside its reserve of 8 renderers.
+  void SetUp() override {
+    load_time = 5s;
+    spare_counts = {48, 16};
+    Scenario scenario = create_street(2, 40);
+    add_arrivals(scenario, 14, 12, 0, 30, 400);
+    start_cluster(scenario);
+    ASSERT_TRUE(cluster->run_until([&] { return get_statistics("s2").instance_count == 14; }, 40s));
+    cluster->advance_time(200ms);
+    ASSERT_EQ(get_statistics("s2").ready_renderer_count, 8U);
+  }
+};
+
+TEST_F(WaitingHandoverTest, takes_a_renderer_of_the_reserve_when_its_source_dies) {
+  cluster->get_site("s1").crash();
+  cluster->advance_time(500ms);
+  EXPECT_EQ(count_unaffected_players(1s), 14);
+  EXPECT_EQ(get_statistics("s2").admitted_count, 14U);
+}
+
+TEST_F(WaitingHandoverTest, leaves_the_reserve_during_a_blackout_of_the_downlink) {
+  cluster->set_datagram_filter(
+      [](const RadioDatagram& datagram) { return datagram.direction == LinkDirection::uplink; });
+  cluster->advance_time(80ms);
+  cluster->set_datagram_filter(nullptr);
+  cluster->advance_time(500ms);
+  EXPECT_EQ(get_statistics("s2").ready_renderer_count, 8U);
+}
+
 TEST_F(LoadDelayTest, a_recovery_leaves_a_ready_renderer_that_hangs_in_its_first_frame) {
   spare_counts = {4, 4, 4};
   start_with_players(3, 1);

@@ -542,6 +542,12 @@ bool AttemptStateMachine::is_replacing_source() const {
                       context_.settings.tuning.strategy == HandoverStrategy::reconnect);
 }
 
+bool AttemptStateMachine::is_twin_urgent() const {
+  // An urgent twin takes a renderer from the reserve for recoveries, which a source that is only suspect must leave.
+  return is_replacing_source() ||
+         (health_ != SourceHealth::healthy && get_twin()->get_status().phase != StreamPhase::loading);
+}
+
 std::optional<AttemptReason> AttemptStateMachine::find_twin_failure(TimePoint now) const {
   const Stream& twin = *attempt_->twin;
   if (const std::optional<StreamEnd>& end = twin.get_end()) {

@@ -68,8 +68,8 @@ class AttemptStateMachine {
   }
   /// True if an attempt runs whose first frame is displayed without the similarity gate.
   [[nodiscard]] bool is_replacing_source() const;
-  /// True if the twin must skip its warm-up, since the source has failed or is about to.
-  [[nodiscard]] bool is_twin_urgent() const { return is_replacing_source() || health_ != SourceHealth::healthy; }
+  /// True if the twin must skip its warm-up, since the source has failed or is about to. Requires a twin.
+  [[nodiscard]] bool is_twin_urgent() const;
   /// True from shortly before the window in which a freeze counts against a handover or a recovery, until its end.
   [[nodiscard]] bool is_near_handover() const;
   /// Returns the longest time from the seal of a tick until its frame can arrive, among the streams that work.

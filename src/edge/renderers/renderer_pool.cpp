@@ -76,11 +76,24 @@ void RendererPool::assign_renderers(AttemptKind kind, std::size_t retained_count
   }
 }
 
+void RendererPool::promote_replacements() {
+  Requests& handovers = get_requests(AttemptKind::handover);
+  for (auto request = handovers.begin(); request != handovers.end();) {
+    if ((*request)->role == StreamRole::twin) {
+      ++request;
+    } else {
+      get_requests(AttemptKind::recovery).push_back(std::move(*request));
+      request = handovers.erase(request);
+    }
+  }
+}
+
 void RendererPool::update(TimePoint now, const PoolLimits& limits, EdgeHost& host) {
   limits_ = limits;
   for (Requests& requests : requests_) {
     std::erase_if(requests, [](const std::shared_ptr<InstanceRecord>& record) { return record->has_ended(); });
   }
+  promote_replacements();
   const std::size_t previous_ready_count = ready_.size();
   std::erase_if(ready_, [](const Entry* entry) { return entry->slot->get_status().has_failed; });
   // An overdue load raises the timeout, but not for the loads that have started with it.

@@ -86,6 +86,8 @@ class RendererPool {
   void change_stage(TimePoint now, Entry& entry, Stage stage);
   void handle_load_failure(TimePoint now, const std::string& message);
   void count_entries(TimePoint now);
+  /// Moves the handovers whose source has failed to the recoveries' queue.
+  void promote_replacements();
   /// Serves requests of kind while more than retained_count renderers are ready.
   void assign_renderers(AttemptKind kind, std::size_t retained_count);
   void start_loads(TimePoint now, EdgeHost& host);
