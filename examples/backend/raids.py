@@ -62,8 +62,10 @@ def parse_arguments() -> argparse.Namespace:
 
 def run_command(arguments: argparse.Namespace) -> None:
     config = tomllib.loads(arguments.config.read_text())
-    client = ApiClient([node["backend_address"] for node in config["logic"]],
-                       arguments.config.parent / config["keys_directory"])
+    addresses = [node["backend_address"] for node in config["logic"] if "backend_address" in node]
+    if not addresses:
+        sys.exit(f"error: no [[logic]] table of {arguments.config} has a backend_address")
+    client = ApiClient(addresses, arguments.config.parent / config["keys_directory"])
     database = open_database(arguments.config.parent / "raids.db")
     database.execute("CREATE TABLE IF NOT EXISTS catches"
                      " (sequence INTEGER PRIMARY KEY, tick INTEGER, account_id TEXT, raid_id TEXT)")

@@ -1,16 +1,20 @@
-"""Keeps an SQLite database and a world consistent through crashes of either, and through restores of the world."""
+"""Keeps an SQLite database and a world consistent through crashes and restores of either."""
 
 import base64
 import itertools
+import logging
+import secrets
 import sqlite3
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import NamedTuple
 
-from api_client import ApiClient, ApiError
+from api_client import ApiClient, ApiError, Json
 
+COMMAND_SIZE_MAX = 8 * 1024
 BATCH_COMMAND_COUNT_MAX = 1024
 BATCH_PAYLOAD_SIZE_MAX = 128 * 1024
+PRODUCER_SIZE_MAX = 64
 
 
 class Event(NamedTuple):
@@ -19,12 +23,26 @@ class Event(NamedTuple):
     payload: bytes
 
 
+class Producer(NamedTuple):
+    """It submits the stored commands after sequence_offset up to last_sequence, and numbers them from 1."""
+
+    name: str
+    sequence_offset: int
+    last_sequence: int
+
+
 def open_database(path: Path) -> sqlite3.Connection:
     database = sqlite3.connect(path, timeout=30)
     database.executescript("""
         PRAGMA journal_mode = WAL;
         CREATE TABLE IF NOT EXISTS commands (sequence INTEGER PRIMARY KEY, payload BLOB NOT NULL, tick INTEGER);
+        CREATE TABLE IF NOT EXISTS producers (replaced_name TEXT UNIQUE, name TEXT, sequence_offset INTEGER);
         CREATE TABLE IF NOT EXISTS event_cursor (id INTEGER PRIMARY KEY, cursor TEXT NOT NULL);
+        CREATE TABLE IF NOT EXISTS event_log (sequence INTEGER PRIMARY KEY, tick INTEGER, payload BLOB);
+        CREATE TABLE IF NOT EXISTS undone_histories (id INTEGER PRIMARY KEY, cursor TEXT NOT NULL);
+        CREATE TABLE IF NOT EXISTS undone_events (history INTEGER, sequence INTEGER, tick INTEGER, payload BLOB,
+                                                  PRIMARY KEY (history, sequence));
+        CREATE TABLE IF NOT EXISTS lost_events (history_id TEXT, first_sequence INTEGER, last_sequence INTEGER);
     """)
     return database
 
@@ -32,52 +50,85 @@ def open_database(path: Path) -> sqlite3.Connection:
 class CommandWriter:
     """Stores each command before it submits it, so that its sequence number survives a crash. A restore can roll back
     every command since the oldest backup, so keep them for as long as the backups. A command's tick is NULL while it is
-    pending, and may stay so after a crash."""
+    pending, and may stay so after a crash. A return to an undone history does not update it.
+
+    A database that has returned to a backup lacks commands whose numbers the world has used. The writer then continues
+    under a new producer name, so create it after such a restore."""
 
     def __init__(self, client: ApiClient, database: sqlite3.Connection, producer: str) -> None:
-        self.client, self.database, self.producer = client, database, producer
-        self.next_sequence = self.submit_batch(1, [])
+        self.client, self.database, self.first_name = client, database, producer
+        self.next_sequences: dict[str, int] = {}  # By producer name, in the database's numbering.
+        last_producer = self.list_producers()[-1]
+        self.submit_batch(last_producer, last_producer.sequence_offset + 1, [])
 
     def add_commands(self, payloads: Iterable[bytes]) -> None:
+        """Raises ValueError and stores none of them if the world would refuse one."""
+        rows = [(bytes(memoryview(payload)),) for payload in payloads]
+        if (size := max((len(payload) for payload, in rows), default=0)) > COMMAND_SIZE_MAX:
+            raise ValueError(f"a command has size={size}, and the limit is {COMMAND_SIZE_MAX} bytes")
         with self.database:
-            self.database.executemany("INSERT INTO commands (payload) VALUES (?)", ((data,) for data in payloads))
+            self.database.executemany("INSERT INTO commands (payload) VALUES (?)", rows)
 
     def submit_commands(self) -> None:
         """Returns once the world has applied every stored command. That includes those that a restore has undone."""
-        while True:
-            payloads = self.load_batch()
-            expected_sequence = self.next_sequence + len(payloads)
-            self.next_sequence = self.submit_batch(self.next_sequence, payloads)
-            if self.next_sequence >= expected_sequence and not self.load_batch():
-                return
+        for producer in self.list_producers():
+            while True:
+                sequence = self.next_sequences.get(producer.name, producer.sequence_offset + 1)
+                payloads = self.load_batch(producer, sequence) if producer.name in self.next_sequences else []
+                self.submit_batch(producer, sequence, payloads)
+                if self.next_sequences[producer.name] > producer.last_sequence:
+                    break
 
-    def load_batch(self) -> list[bytes]:
-        rows = self.database.execute("SELECT payload FROM commands WHERE sequence >= ? ORDER BY sequence LIMIT ?",
-                                     (self.next_sequence, BATCH_COMMAND_COUNT_MAX)).fetchall()
+    def list_producers(self) -> list[Producer]:
+        with self.database:
+            self.database.execute("BEGIN")
+            starts = [(self.first_name, 0),
+                      *self.database.execute("SELECT name, sequence_offset FROM producers ORDER BY rowid")]
+            last_sequence, = self.database.execute("SELECT COALESCE(MAX(sequence), 0) FROM commands").fetchone()
+        ends = [offset for _, offset in starts[1:]] + [last_sequence]
+        return [Producer(name, offset, end) for (name, offset), end in zip(starts, ends)]
+
+    def load_batch(self, producer: Producer, first_sequence: int) -> list[bytes]:
+        last_sequence = min(producer.last_sequence, first_sequence + BATCH_COMMAND_COUNT_MAX - 1)
+        rows = self.database.execute("SELECT payload FROM commands WHERE sequence BETWEEN ? AND ? ORDER BY sequence",
+                                     (first_sequence, last_sequence)).fetchall()
+        if len(rows) <= last_sequence - first_sequence:
+            raise RuntimeError(f"the world needs the commands from sequence={first_sequence}, which were deleted")
         sizes = itertools.accumulate(len(payload) for payload, in rows)
         return [payload for (payload,), size in zip(rows, sizes) if size <= BATCH_PAYLOAD_SIZE_MAX]
 
-    def submit_batch(self, first_sequence: int, payloads: list[bytes]) -> int:
-        """Returns the sequence that the world expects next."""
+    def submit_batch(self, producer: Producer, first_sequence: int, payloads: list[bytes]) -> None:
+        """Also updates the sequence that the world expects next."""
         try:
             reply = self.client.post_json("/v1/commands", {
-                "producer": self.producer, "first_sequence": first_sequence,
+                "producer": producer.name, "first_sequence": first_sequence - producer.sequence_offset,
                 "payloads": [base64.b64encode(payload).decode() for payload in payloads]})
         except ApiError as error:
             if error.body.get("error") != "sequence_gap":
                 raise
             reply = error.body
+        next_sequence = self.next_sequences[producer.name] = producer.sequence_offset + int(reply["next_sequence"])
+        suffix = "." + secrets.token_hex(8)
+        new_name = self.first_name[:PRODUCER_SIZE_MAX - len(suffix)] + suffix
         with self.database:
-            self.database.execute("UPDATE commands SET tick = NULL WHERE sequence >= ? AND tick IS NOT NULL",
-                                  (reply["next_sequence"],))
+            self.database.execute("UPDATE commands SET tick = NULL WHERE sequence BETWEEN ? AND ? AND tick IS NOT NULL",
+                                  (next_sequence, producer.last_sequence))
             self.database.executemany("UPDATE commands SET tick = ? WHERE sequence = ?",
                                       zip(reply.get("ticks", []), itertools.count(first_sequence)))
-        return int(reply["next_sequence"])
+            self.database.execute("""
+                INSERT OR IGNORE INTO producers SELECT ?, ?, last_sequence
+                FROM (SELECT COALESCE(MAX(sequence), 0) AS last_sequence FROM commands) WHERE last_sequence + 1 < ?""",
+                                  (producer.name, new_name, next_sequence))
 
 
 class EventReader:
     """Stores the cursor in the same transaction as the events, so that each is stored exactly once. revert_events must
-    undo the events from its sequence on. Run one reader per database."""
+    undo the events from its sequence on. Run one reader per database.
+
+    The world discards acknowledged events, and a restore can return to a history that an earlier one has undone. The
+    reader then takes that history's events from undone_events, so keep it and event_log for as long as the backups.
+    Events that neither the world nor the database has, as after a restore of the database, are logged and listed in
+    lost_events."""
 
     def __init__(self, client: ApiClient, database: sqlite3.Connection, store_events: Callable[[list[Event]], None],
                  revert_events: Callable[[int], None]) -> None:
@@ -90,18 +141,65 @@ class EventReader:
     def read_events(self, wait_ms: int = 1000) -> bool:
         """Stores one page. Returns whether the history has changed, after which commands may have been rolled back."""
         parameters = {"wait_ms": wait_ms, "cursor": self.cursor} if self.cursor else {}
-        page = self.client.get_json("/v1/events", parameters)
-        if page["missed"]:
-            raise RuntimeError(f"the world has discarded events that this database lacks: {page['missed']}")
+        while True:
+            page = self.client.get_json("/v1/events", parameters)
+            if (events := self.find_missed_events(page)) is not None:
+                break
         with self.database:
             if page["rolled_back"]:
-                self.revert_events(page["rolled_back"]["first_sequence"])
-            self.store_events([Event(event["sequence"], event["tick"], base64.b64decode(event["payload"]))
-                               for event in page["events"]])
+                self.undo_events(page["rolled_back"]["first_sequence"])
+            self.record_lost_events(page, events)
+            events += [Event(event["sequence"], event["tick"], base64.b64decode(event["payload"]))
+                       for event in page["events"]]
+            self.store_events(events)
+            self.database.executemany("INSERT INTO event_log VALUES (?, ?, ?)", events)
             self.database.execute("REPLACE INTO event_cursor VALUES (1, ?)", (page["cursor"],))
         self.cursor = page["cursor"]
         previous_id, self.history_id = self.history_id, page["history_id"]
         return self.history_id != previous_id
+
+    def undo_events(self, first_sequence: int) -> None:
+        self.revert_events(first_sequence)
+        history = self.database.execute("INSERT INTO undone_histories (cursor) VALUES (?)", (self.cursor,)).lastrowid
+        self.database.execute("INSERT INTO undone_events SELECT ?, * FROM event_log WHERE sequence >= ?",
+                              (history, first_sequence))
+        self.database.execute("DELETE FROM event_log WHERE sequence >= ?", (first_sequence,))
+
+    def find_missed_events(self, page: Json) -> list[Event] | None:
+        """Returns the undone events that belong to the page's missed range, or None if its history has ended."""
+        if not (missed := page["missed"]):
+            return []
+        events: dict[int, Event] = {}
+        for history, cursor in self.database.execute("SELECT id, cursor FROM undone_histories").fetchall():
+            # The reply to an earlier cursor tells from which sequence on that history differs from the world's.
+            try:
+                comparison = self.client.get_json("/v1/events", {"cursor": cursor, "limit": 1})
+            except ApiError as error:
+                if error.body.get("error") != "unknown_cursor":
+                    raise
+                continue
+            if comparison["history_id"] != page["history_id"]:
+                return None
+            end_sequence = missed["last_sequence"] + 1
+            if comparison["rolled_back"]:
+                end_sequence = min(end_sequence, comparison["rolled_back"]["first_sequence"])
+            rows = self.database.execute("SELECT sequence, tick, payload FROM undone_events WHERE history = ? AND "
+                                         "sequence >= ? AND sequence < ?",
+                                         (history, missed["first_sequence"], end_sequence))
+            events |= {row[0]: Event(*row) for row in rows}
+        return sorted(events.values())
+
+    def record_lost_events(self, page: Json, found_events: list[Event]) -> None:
+        if not (missed := page["missed"]):
+            return
+        bounds = [missed["first_sequence"] - 1, *(event.sequence for event in found_events),
+                  missed["last_sequence"] + 1]
+        for previous, following in itertools.pairwise(bounds):
+            if following > previous + 1:
+                logging.error("neither the world nor this database has the events %d to %d of history_id=%s",
+                              previous + 1, following - 1, page["history_id"])
+                self.database.execute("INSERT INTO lost_events VALUES (?, ?, ?)",
+                                      (page["history_id"], previous + 1, following - 1))
 
     def acknowledge_events(self) -> None:
         """Frees the outbox. It waits for a commit, so a busy reader calls it about once per second."""
