@@ -108,7 +108,10 @@ bool simulate_scenario(const SimulateArguments& arguments, const Game& game) {
                             .history = recorder ? &*recorder : nullptr,
                             .log_stream = arguments.get_log_stream()});
   cluster.run_to_end();
-  Evaluation evaluation = cluster.evaluate_run();
+  // `run` and `check` judge the gaps by the same records.
+  std::vector<FaultRecord> edge_faults = cluster.get_fault_records();
+  std::erase_if(edge_faults, [](const FaultRecord& fault) { return !fault.target.starts_with(edge_target_prefix); });
+  Evaluation evaluation = cluster.evaluate_run(std::move(edge_faults));
   check_fault_count(scenario, cluster.get_fault_records().size(), evaluation.violations);
   check_node_returns(scenario, cluster.get_fault_records(), evaluation.violations);
   if (recorder) {

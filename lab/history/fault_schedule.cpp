@@ -43,7 +43,9 @@ std::vector<std::pair<double, double>> list_intervals(const std::set<double>& bo
 FaultSchedule::FaultSchedule(const Scenario& scenario, std::span<const FaultRecord> faults)
     : scenario_(scenario), edge_faults_(scenario.sites.size()) {
   for (const FaultRecord& fault : faults) {
-    if (fault.target.starts_with(edge_target_prefix) && !has_action(fault, FaultAction::drain)) {
+    // An edge that gets SIGTERM drains, which no player may notice.
+    if (fault.target.starts_with(edge_target_prefix) && !has_action(fault, FaultAction::drain) &&
+        !has_action(fault, FaultAction::restart)) {
       const auto site =
           std::ranges::find(scenario.sites, fault.target.substr(edge_target_prefix.size()), &ScenarioSite::id);
       if (site != scenario.sites.end()) {

@@ -57,8 +57,8 @@ void excuse_blocked_inputs(const Scenario& scenario, const SimulatedDevice& devi
 
 Evaluation evaluate_simulated_run(Scenario scenario, Duration end_time,
                                   std::span<const std::unique_ptr<SimulatedDevice>> devices,
-                                  const OutageMonitor& outages, HistorySummary summary,
-                                  std::span<const SiteLoadRecord> site_loads) {
+                                  const OutageMonitor& outages, std::vector<FaultRecord> edge_faults,
+                                  HistorySummary summary, std::span<const SiteLoadRecord> site_loads) {
   scenario.players.resize(devices.size());
   // A player's clock may run ahead of the scenario's.
   double end_s = to_seconds(end_time);
@@ -80,7 +80,7 @@ Evaluation evaluate_simulated_run(Scenario scenario, Duration end_time,
   }
 
   scenario.faults.clear();
-  std::vector<FaultRecord> faults = outages.get_edge_failures();
+  std::vector<FaultRecord> faults = std::move(edge_faults);
   for (const OutageMonitor::QuorumLoss& loss : outages.get_quorum_losses()) {
     if (loss.includes_restart) {
       faults.push_back({"kill", std::string(all_logic_target), loss.start_time / 1us, loss.end_time / 1us + 1});

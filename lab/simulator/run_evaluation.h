@@ -12,7 +12,7 @@ namespace twinrender {
 /// Frames must resume within 5 s of a quorum loss that includes a restart, and within 2 s of any other outage.
 [[nodiscard]] Evaluation evaluate_simulated_run(Scenario scenario, Duration end_time,
                                                 std::span<const std::unique_ptr<SimulatedDevice>> devices,
-                                                const OutageMonitor& outages, HistorySummary summary,
-                                                std::span<const SiteLoadRecord> site_loads);
+                                                const OutageMonitor& outages, std::vector<FaultRecord> edge_faults,
+                                                HistorySummary summary, std::span<const SiteLoadRecord> site_loads);
 
 }  // namespace twinrender

@@ -509,7 +509,7 @@ bool SimulatedCluster::is_idle() const {
          std::ranges::all_of(edges_, [](const auto& edge) { return edge->get_statistics().instance_count == 0; });
 }
 
-Evaluation SimulatedCluster::evaluate_run() {
+Evaluation SimulatedCluster::evaluate_run(std::optional<std::vector<FaultRecord>> edge_faults) {
   const Duration end_time = get_time();
   for (const auto& device : devices_) {
     if (!device->has_left()) {
@@ -520,8 +520,9 @@ Evaluation SimulatedCluster::evaluate_run() {
                   "a player has not left");
   sample_site_loads();
   session_checker_.check_sessions();
-  return evaluate_simulated_run(scenario_, end_time, devices_, *outage_monitor_, history_checker_.finish(),
-                                site_loads_);
+  return evaluate_simulated_run(scenario_, end_time, devices_, *outage_monitor_,
+                                std::move(edge_faults).value_or(outage_monitor_->get_edge_failures()),
+                                history_checker_.finish(), site_loads_);
 }
 
 }  // namespace twinrender

@@ -109,8 +109,8 @@ class SimulatedCluster {
   /// Returns whether no edge holds an instance or a reservation, and the leader's log holds no instance.
   [[nodiscard]] bool is_idle() const;
   /// Makes the remaining players leave, and returns the figures and the verdict. Call it once. Time may advance
-  /// afterwards.
-  [[nodiscard]] Evaluation evaluate_run();
+  /// afterwards. Without edge_faults, only the times at which an edge was down or cut off can explain a gap.
+  [[nodiscard]] Evaluation evaluate_run(std::optional<std::vector<FaultRecord>> edge_faults = std::nullopt);
 
  private:
   [[nodiscard]] NodeClock draw_clock();

@@ -292,6 +292,9 @@ std::vector<HistoryCase> get_excuse_cases() {
       create_throttle_case("late_edge_with_a_throttled_feed", {freeze}, FreezeCause::edge_late),
       create_throttle_case("late_edge_with_a_cpu_limit", {}, FreezeCause::edge_late, "limit_cpu"),
       create_throttle_case("radio_gap_with_a_cpu_limit", {freeze}, FreezeCause::radio, "limit_cpu"),
+      create_throttle_case("freeze_of_a_draining_edge", {freeze}, FreezeCause::edge_failed, "drain"),
+      create_throttle_case("freeze_of_a_terminating_edge", {freeze}, FreezeCause::edge_failed, "restart"),
+      create_throttle_case("freeze_of_a_killed_edge", {}, FreezeCause::edge_failed, "kill"),
       {"freeze_in_an_overridden_link_outage",
        {freeze},
        [](TestHistory& test) {

@@ -3,7 +3,9 @@
 #include <fstream>
 
 #include "commands/lab_commands.h"
+#include "history/history_replay.h"
 #include "history/history_tables.h"
+#include "history/report_format.h"
 #include "protocol/errors.h"
 #include "simulator/tiny_game.h"
 #include "support/temporary_directory.h"
@@ -51,6 +53,30 @@ TEST_F(SimulateCommand, writes_fault_records_that_only_a_data_loss_extends) {
   EXPECT_GT(faults[1].end_us, 2'500'000);
   EXPECT_EQ(faults[2].target, "edge:b");
   EXPECT_EQ(faults[2].end_us, std::nullopt);
+}
+
+TEST_F(SimulateCommand, judges_the_faults_of_an_edge_like_a_recorded_history) {
+  for (const char* fault :
+       {R"(action = "limit_cpu", cpu_percent = 20)", R"(action = "restart")", R"(action = "pause")"}) {
+    std::ofstream(root / "waypoints.csv") << "player_id,time_s,latitude,longitude\np,0,0,0\np,8,0,0\n";
+    std::ofstream(root / "scenario.toml") << fmt::format(R"(name = "test"
+      seed = 1
+      duration_s = 8
+      warmup_s = 1
+      sites_file = "sites.csv"
+      waypoints_file = "waypoints.csv"
+      taps_file = "taps.csv"
+      faults = [{{at_s = 3, {}, target = "edge:a", duration_s = 3}}]
+      link_events = [{{start_s = 3.4, end_s = 3.7, stall = true}}])",
+                                                         fault);
+    testing::internal::CaptureStdout();
+    std::ignore = run_command("--force");
+    const std::string output = testing::internal::GetCapturedStdout();
+    const Evaluation recorded = evaluate_recorded_history(load_scenario(root / "scenario.toml"), root);
+    EXPECT_GT(recorded.get_figure("freeze_with_faults_and_outages_p99_ms").value_or(1), 0) << fault;
+    EXPECT_NE(output.find(format_figures_text(recorded)), std::string::npos)
+        << fault << output << format_figures_text(recorded);
+  }
 }
 
 TEST_F(SimulateCommand, replaces_a_table_only_with_force) {
