@@ -55,7 +55,7 @@ class EmulatedConnection final : public Connection {
     } else if (delayed_byte_count_ > feed_queue_size_max) {
       throw ConnectionError(fmt::format("the delayed messages exceed {} bytes", feed_queue_size_max));
     } else {
-      delayed_byte_count_ += frame_header_size + frame.payload.size();
+      delayed_byte_count_ += get_charged_size(frame.payload.size());
       delayed_messages_.push_back({Clock::now() + delay_, Bytes(frame.payload.begin(), frame.payload.end())});
       schedule_resume(delayed_messages_.front().release_time);
     }
@@ -112,7 +112,7 @@ class EmulatedConnection final : public Connection {
         break;
       }
       Connection::handle_frame({FrameType::message, delayed.message});
-      delayed_byte_count_ -= frame_header_size + delayed.message.size();
+      delayed_byte_count_ -= get_charged_size(delayed.message.size());
       delayed_messages_.pop_front();
     }
     if (const std::optional<std::size_t> size = std::exchange(stalled_read_size_, std::nullopt)) {

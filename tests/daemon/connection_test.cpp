@@ -42,6 +42,7 @@ struct Recorder final : ConnectionHandler {
   Connection* connection = nullptr;
   EdgeConnections* adopter = nullptr;
   int open_count = 0;
+  int partial_frame_count = 0;
   std::vector<Bytes> messages;
   std::vector<std::string> reasons;
 };
@@ -64,7 +65,9 @@ class ConnectionTest : public testing::Test {
     const Dialer::Callbacks callbacks{[this](Connection& connection) { client.handle_open(connection); },
                                       [this](ByteView message) { client.handle_message(*client.connection, message); },
                                       [this](Connection&) { client.connection = nullptr; },
-                                      [this](const std::string& reason) { client.reasons.push_back(reason); }};
+                                      [this](const std::string& reason) { client.reasons.push_back(reason); },
+                                      [](ByteView) {},
+                                      [this] { ++client.partial_frame_count; }};
     for (const std::string& host : hosts) {
       std::make_shared<Dialer>(*client_node, expected_id, fmt::format("{}:{}", host, listener->get_port()), callbacks)
           ->start();
@@ -376,6 +379,26 @@ TEST_F(ConnectionTest, a_full_send_queue_closes_the_connection) {
   connect_edge();
   for (int index = 0; index < 66; ++index) {
     server->connection->send_message(Bytes(1U << 20U));
+  }
+  run_until([&] { return !server->reasons.empty(); });
+  EXPECT_THAT(server->reasons.front(), HasSubstr("send queue is full"));
+}
+
+TEST_F(ConnectionTest, snapshots_above_the_queue_limit_arrive_with_the_messages_behind_them) {
+  connect_edge();
+  for (const std::size_t size :
+       {feed_queue_size_max + 1, std::size_t{15U << 20U}, feed_queue_size_max, std::size_t{1}}) {
+    server->connection->send_message(Bytes(size));
+  }
+  run_until([&] { return client.messages.size() == 4 || !server->reasons.empty(); });
+  EXPECT_THAT(server->reasons, testing::IsEmpty());
+  EXPECT_GT(client.partial_frame_count, 0);
+}
+
+TEST_F(ConnectionTest, unread_snapshots_fill_the_send_queue) {
+  connect_edge();
+  for (int index = 0; index < 5; ++index) {
+    server->connection->send_message(Bytes(feed_queue_size_max / 2));
   }
   run_until([&] { return !server->reasons.empty(); });
   EXPECT_THAT(server->reasons.front(), HasSubstr("send queue is full"));

@@ -4,7 +4,6 @@
 #include <map>
 
 #include "edge/replica/feed_client.h"
-#include "support/known_issue.h"
 #include "support/logic_script.h"
 
 namespace twinrender {
@@ -50,6 +49,9 @@ class SpareSnapshotTest : public testing::TestWithParam<int>, private MessageSen
 
   void deliver_response(ConnectionId id, Connection& connection) {
     if (now < connection.snapshot_arrival_time) {
+      if (is_link_slow) {
+        client.handle_partial_message(now, id);
+      }
       return;
     }
     if (const auto snapshot = std::exchange(connection.snapshot, std::nullopt)) {
@@ -85,6 +87,8 @@ class SpareSnapshotTest : public testing::TestWithParam<int>, private MessageSen
   TimePoint now{1000s};
   Tick tick = 1;
   Duration snapshot_duration{};
+  /// Bytes arrive until snapshot_arrival_time. Otherwise the node is silent until then.
+  bool is_link_slow = false;
   int subscription_count = 0;
 };
 INSTANTIATE_TEST_SUITE_P(VoterCount, SpareSnapshotTest, testing::Values(1, 3));
@@ -97,23 +101,24 @@ TEST_P(SpareSnapshotTest, slow_snapshot_arrives_and_its_connection_stays_active)
 }
 
 // 0.77 MB take 1030 ms at 6 Mbit/s. The first candidate's timeout is 500 ms, or 1 s without another standby.
-TEST_P(SpareSnapshotTest, known_issue_failover_requests_a_slow_snapshot_once) {
+TEST_P(SpareSnapshotTest, failover_requests_a_slow_snapshot_once) {
   const auto is_active = [&] { return client.get_active_connection().has_value(); };
   snapshot_duration = 100ms;
   ASSERT_TRUE(run_until(10s, is_active));
   ASSERT_FALSE(run_until(2s, [&] { return !is_active(); }));
   EXPECT_EQ(std::exchange(subscription_count, 0), 1);
   snapshot_duration = 1030ms;
+  is_link_slow = true;
   const TimePoint disconnect_time = now;
   client.handle_disconnect(now, client.get_active_connection().value());
   ASSERT_TRUE(run_until(10s, is_active));
   RecordProperty("failover_duration_ms", std::to_string((now - disconnect_time) / 1ms));
   RecordProperty("subscription_count", subscription_count);
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(subscription_count, 1));
+  EXPECT_EQ(subscription_count, 1);
 }
 
-// An update delays all later messages, by 1230 ms for 0.77 MB at 5 Mbit/s. FeedClient sees only complete messages.
-TEST_P(SpareSnapshotTest, known_issue_slow_update_keeps_its_connection_active) {
+// An update delays all later messages, by 1230 ms for 0.77 MB at 5 Mbit/s.
+TEST_P(SpareSnapshotTest, slow_update_keeps_its_connection_active) {
   const auto is_inactive = [&] { return !client.get_active_connection(); };
   ASSERT_TRUE(run_until(3s, [&] { return !is_inactive(); }));
   ASSERT_FALSE(run_until(3s, is_inactive));
@@ -121,8 +126,18 @@ TEST_P(SpareSnapshotTest, known_issue_slow_update_keeps_its_connection_active) {
   connection.snapshot_arrival_time = now + 200ms;
   ASSERT_FALSE(run_until(3s, is_inactive));
   connection.snapshot_arrival_time = now + 1230ms;
-  const bool was_closed = run_until(3s, is_inactive);
-  EXPECT_KNOWN_FAILURE(EXPECT_FALSE(was_closed));
+  is_link_slow = true;
+  EXPECT_FALSE(run_until(3s, is_inactive));
+}
+
+TEST_P(SpareSnapshotTest, snapshot_that_stops_arriving_is_replaced) {
+  snapshot_duration = 1h;
+  is_link_slow = true;
+  ASSERT_TRUE(run_until(3s, [&] { return subscription_count == 1; }));
+  ASSERT_FALSE(run_until(10s, [&] { return subscription_count > 1; }));
+  snapshot_duration = {};
+  is_link_slow = false;
+  EXPECT_TRUE(run_until(1500ms, [&] { return client.get_active_connection().has_value(); }));
 }
 
 TEST_P(SpareSnapshotTest, connection_without_a_snapshot_is_replaced) {

@@ -18,6 +18,8 @@ spare is still left.
 **Cost.** A spare that becomes silent during its snapshot is left after the candidate's timeout, or after twice that (at least 1 s)
 if no other node answers, instead of 500 ms. Each attempt that times out still sends part of a snapshot.
 
+Both of the following were [fixed later](snapshots-above-the-queue-limit.md).
+
 **Open.** A failover still restarts a snapshot that takes over 500 ms, so frames pause for 0.8 to 2.4 s at 0.77 MB and 6 to 10 Mbit/s.
 In `SpareSnapshotTest.known_issue_failover_requests_a_slow_snapshot_once`, a snapshot of 1.03 s is requested 2 or 3 times.
 

@@ -62,6 +62,12 @@ void FeedClient::handle_message(TimePoint now, ConnectionId connection_id, ByteV
   }
 }
 
+void FeedClient::handle_partial_message(TimePoint now, ConnectionId connection_id) {
+  if (std::optional<FeedConnection>& connection = connections_.at(connection_id)) {
+    connection->handle_partial_message(now);
+  }
+}
+
 void FeedClient::handle_pong(TimePoint now, ConnectionId connection_id, const FeedPong& pong) {
   cluster_choice_.follow_successor(pong.predecessor_id, pong.cluster_id);
   if (!cluster_choice_.handle_answer(now, connection_id, pong.cluster_id, pong.cluster_aliases)) {

@@ -60,6 +60,8 @@ class FeedClient {
   void handle_connect(TimePoint now, ConnectionId connection_id);
   void handle_disconnect(TimePoint now, ConnectionId connection_id);
   void handle_message(TimePoint now, ConnectionId connection_id, ByteView message);
+  /// More bytes of an incomplete message have arrived. The timeouts of a snapshot or a large update count from here.
+  void handle_partial_message(TimePoint now, ConnectionId connection_id);
 
   /// Queues command for the next batch. It may be lost. A RenewCommand is repeated with this edge's registrations
   /// instead.

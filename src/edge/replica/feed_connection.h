@@ -27,6 +27,7 @@ class FeedConnection {
   [[nodiscard]] SubscriptionId get_subscription_id() const { return subscription_id_; }
   /// Returns false if pong is malformed.
   [[nodiscard]] bool handle_pong(TimePoint now, const FeedPong& pong);
+  void handle_partial_message(TimePoint now) { receive_time_ = progress_time_ = transfer_time_ = now; }
   /// Counts an update, valid or not, for the next acknowledgement.
   void count_update() { ++received_update_count_; }
   /// Returns false if update is malformed; the subscription is then unusable. Ignores an ended subscription's updates.
@@ -43,7 +44,9 @@ class FeedConnection {
   [[nodiscard]] const Answer& get_earlier_answer() const { return earlier_answer_; }
   [[nodiscard]] TimePoint get_first_pong_time() const { return first_pong_time_; }
   [[nodiscard]] TimePoint get_receive_time() const { return receive_time_; }
-  /// Returns when the node last reported a higher applied tick.
+  /// Returns when a part of an incomplete message last arrived.
+  [[nodiscard]] TimePoint get_transfer_time() const { return transfer_time_; }
+  /// Returns that time, or when the node last reported a higher applied tick.
   [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
   /// Returns 0 before the first pong.
   [[nodiscard]] Duration get_path_delay() const;
@@ -65,6 +68,7 @@ class FeedConnection {
 
   TimePoint receive_time_;
   TimePoint progress_time_ = distant_past;
+  TimePoint transfer_time_ = distant_past;
   TimePoint request_time_ = distant_past;
   TimePoint ping_time_ = distant_past;
   TimePoint unanswered_ping_time_ = never;

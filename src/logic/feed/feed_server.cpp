@@ -159,7 +159,8 @@ void FeedServer::try_start_stream(TimePoint now, ConnectionId connection_id, Con
                                                       clock_.read(now));
     const Duration entity_interval =
         Duration(tick_period) * static_cast<std::int64_t>(entity_count) / subscribed_entities_per_tick_max;
-    snapshot_allowance_.spend(now, std::max(snapshot_interval, entity_interval));
+    const Duration size_interval = Duration(tick_period) * std::ssize(snapshot) / snapshot_bytes_per_tick_max;
+    snapshot_allowance_.spend(now, std::max({snapshot_interval, entity_interval, size_interval}));
     ++statistics_.snapshot_count;
     queue_update(connection_id, std::move(snapshot));
   }

@@ -17,6 +17,8 @@ constexpr std::size_t get_snapshots_per_tick_max(std::size_t connection_count) {
 
 /// In a large world, this limits the subscriptions of a tick instead. They then take about 5 ms of it.
 inline constexpr std::int64_t subscribed_entities_per_tick_max = 80'000;
+/// Records cost by their size, and this many bytes take as long.
+inline constexpr std::int64_t snapshot_bytes_per_tick_max = 8U << 20U;
 
 struct FeedServerStatistics {
   std::size_t subscribed_edge_count = 0;

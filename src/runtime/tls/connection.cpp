@@ -217,6 +217,9 @@ void Connection::finish_read(std::size_t size, const std::optional<std::string>&
   }
   if (has_opened_ && size > 0) {
     receive_time_ = Clock::now();
+    if (!received_plaintext_.empty() && socket_.is_open()) {
+      handler_->handle_partial_frame(*this);
+    }
   }
   if (size == read_buffer_.size()) {
     read_buffer_.resize(std::min(2 * size, transfer_size_max));
@@ -227,7 +230,8 @@ void Connection::finish_read(std::size_t size, const std::optional<std::string>&
 void Connection::parse_frames() {
   ByteView input = received_plaintext_;
   while (socket_.is_open()) {
-    const std::size_t message_size_max = peer_node_id_ == 0 ? edge_message_size_max : logic_message_size_max;
+    const std::size_t logic_size_max = node_.node_id == 0 ? UINT32_MAX : logic_message_size_max;
+    const std::size_t message_size_max = peer_node_id_ == 0 ? edge_message_size_max : logic_size_max;
     const std::optional<ConnectionFrame> frame = parse_frame(input, has_opened_ ? message_size_max : hello_size_max);
     if (!frame) {
       break;
@@ -282,7 +286,8 @@ void Connection::handle_hello(const ConnectionFrame& frame) {
 
 void Connection::queue_frame(FrameType type, Bytes payload) {
   const bool is_feed = node_.node_id == 0 || peer_node_id_ == 0;
-  if (send_queue_.get_byte_count() > (is_feed ? feed_queue_size_max : peer_queue_size_max)) {
+  if (is_feed ? send_queue_.get_charged_byte_count() > feed_queue_size_max
+              : send_queue_.get_byte_count() > peer_queue_size_max) {
     close(fmt::format("the send queue is full with {} bytes", send_queue_.get_byte_count()));
   }
   if (socket_.is_open()) {

@@ -17,10 +17,11 @@
 namespace twinrender {
 
 inline constexpr ProtocolVersions connection_protocol_versions{.min = 8, .max = 8};
-/// Bound the messages that a logic node and an edge send.
+/// Bound the messages that a logic node sends to another, and those of an edge. A feed's snapshot may fill a frame.
 inline constexpr std::size_t logic_message_size_max = 512U << 20U;
 inline constexpr std::size_t edge_message_size_max = 16U << 20U;
-/// Bounds the bytes that wait in each direction of a connection between an edge and a logic node.
+/// Bounds the bytes that wait in each direction of a connection between an edge and a logic node. See
+/// get_charged_size().
 inline constexpr std::size_t feed_queue_size_max = 64U << 20U;
 inline constexpr std::size_t cluster_name_size_max = 128;
 
@@ -56,6 +57,8 @@ class ConnectionHandler {
   virtual ~ConnectionHandler() = default;
   virtual void handle_open(Connection& connection) = 0;
   virtual void handle_message(Connection& connection, ByteView message) = 0;
+  /// More bytes of a frame have arrived, and it is still incomplete.
+  virtual void handle_partial_frame(Connection& /*connection*/) {}
   /// Takes the payload of a FrameType::telemetry.
   virtual void handle_telemetry(Connection& /*connection*/, ByteView /*message*/) {}
   /// The last call for a connection, also if it never opened.

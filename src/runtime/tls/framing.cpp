@@ -25,6 +25,7 @@ std::optional<ConnectionFrame> parse_frame(ByteView& input, std::size_t payload_
 
 void SendQueue::push(FrameType type, Bytes payload) {
   byte_count_ += frame_header_size + payload.size();
+  charged_byte_count_ += get_charged_size(payload.size());
   const auto payload_size = static_cast<std::uint32_t>(payload.size());
   Entry& entry = entries_.emplace_back(Entry{.payload = std::move(payload)});
   std::memcpy(entry.header.data(), &payload_size, sizeof payload_size);
@@ -42,6 +43,7 @@ void SendQueue::pop(std::size_t size, Bytes& output) {
     size -= part.size();
     sent_size_ += part.size();
     if (sent_size_ == frame_header_size + entry.payload.size()) {
+      charged_byte_count_ -= get_charged_size(entry.payload.size());
       entries_.pop_front();
       sent_size_ = 0;
     }
