@@ -12,7 +12,7 @@ namespace {
 
 void print_client_settings(const ClusterConfig& config, const Game& game, bool is_for_browser,
                            std::optional<GeoPosition> position) {
-  nlohmann::ordered_json settings = format_video_settings(config, game);
+  nlohmann::ordered_json settings = format_video_settings(get_configured_requirements(config, game));
   auto sites = nlohmann::ordered_json::array();
   SiteList servers;
   const AddressReplies addresses = resolve_edge_addresses(config);

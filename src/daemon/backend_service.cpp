@@ -164,9 +164,11 @@ void BackendService::issue_client_settings(const CredentialsRequest& request, Re
     return;
   }
   ordered_json settings;
+  std::shared_ptr<const LoginDirectory> directory;
   const std::int64_t expiry_unix_s = std::time(nullptr) + request.lifetime_s;
   try {
-    settings = get_video_settings();
+    directory = fetch_directory();
+    settings = format_video_settings(directory->requirements);
     // Reading the file for each request follows a rotation without a reload.
     const std::vector<TokenKey> keys = load_token_keys(cluster_.keys_directory);
     settings["credentials"] =
@@ -177,7 +179,7 @@ void BackendService::issue_client_settings(const CredentialsRequest& request, Re
   } catch (const InputError& error) {
     throw std::runtime_error(fmt::format("the node cannot issue credentials: {}", error.what()));
   }
-  settings["sites"] = format_nearby_sites(*fetch_sites(), request.position, session_id.get_value());
+  settings["sites"] = format_nearby_sites(directory->servers, request.position, session_id.get_value());
   if (settings["sites"].empty()) {
     throw std::runtime_error("the node has not caught up, or no edge runs");
   }
@@ -186,28 +188,24 @@ void BackendService::issue_client_settings(const CredentialsRequest& request, Re
   set_json_reply(response, 200, settings);
 }
 
-ordered_json BackendService::get_video_settings() {
-  const std::scoped_lock lock(mutex_);
-  if (video_settings_.is_null()) {
-    video_settings_ = format_video_settings(cluster_, game_);
-  }
-  return video_settings_;
-}
-
-std::shared_ptr<const SiteList> BackendService::fetch_sites() {
+std::shared_ptr<const LoginDirectory> BackendService::fetch_directory() {
   std::unique_lock lock(mutex_);
-  if (Clock::now() >= sites_time_ + site_list_lifetime || sites_->empty()) {
+  if (Clock::now() >= directory_time_ + site_list_lifetime || directory_->servers.empty()) {
     lock.unlock();
     // Like every read, this empty one fails unless a quorum still confirms the node's state.
     std::ignore = call_node<EventPage>(EventRequest{EventQuery{.event_count_max = 0}});
-    SiteList sites = call_on_event_loop(local_node_, [&node = node_] {
-      return node.get_consensus().get_status().is_caught_up ? node.get_state().list_advertised_sites() : SiteList();
+    const std::vector<RegisterSiteCommand> registrations = call_on_event_loop(local_node_, [&node = node_] {
+      return node.get_consensus().get_status().is_caught_up
+                 ? list_advertised_registrations(node.get_state().get_site_registry())
+                 : std::vector<RegisterSiteCommand>();
     });
+    auto directory = std::make_shared<LoginDirectory>(
+        create_login_directory(registrations, [this] { return get_configured_requirements(cluster_, game_); }));
     lock.lock();
-    sites_ = std::make_shared<SiteList>(std::move(sites));
-    sites_time_ = Clock::now();
+    directory_ = std::move(directory);
+    directory_time_ = Clock::now();
   }
-  return sites_;
+  return directory_;
 }
 
 }  // namespace twinrender

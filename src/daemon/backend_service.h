@@ -6,6 +6,7 @@
 #include "daemon/backend_json.h"
 #include "daemon/cluster_config.h"
 #include "daemon/http_server.h"
+#include "daemon/login_directory.h"
 #include "logic/logic_node.h"
 #include "runtime/tls/connection.h"
 
@@ -32,10 +33,8 @@ class BackendService {
   void read_events(EventQuery query, httplib::Response& response);
   [[nodiscard]] bool is_session_revoked(SessionId session_id);
   void issue_client_settings(const CredentialsRequest& request, httplib::Response& response);
-  /// An error in the edges' configuration must not keep the node from starting.
-  [[nodiscard]] nlohmann::ordered_json get_video_settings();
-  /// Returns the advertised sites, as of at most a second ago, or none until the node has caught up.
-  [[nodiscard]] std::shared_ptr<const SiteList> fetch_sites();
+  /// Returns the result for the advertised sites as of at most a second ago. It has none until the node has caught up.
+  [[nodiscard]] std::shared_ptr<const LoginDirectory> fetch_directory();
 
   const ClusterConfig& cluster_;
   LocalNode& local_node_;
@@ -43,11 +42,10 @@ class BackendService {
   const Game& game_;
   std::atomic<bool> is_stopping_ = false;
   std::atomic<std::size_t> poll_count_ = 0;
-  std::mutex mutex_;  ///< Guards the next four.
-  nlohmann::ordered_json video_settings_;
+  std::mutex mutex_;  ///< Guards the next three.
   TlsContext tls_;
-  std::shared_ptr<const SiteList> sites_;
-  TimePoint sites_time_ = distant_past;
+  std::shared_ptr<const LoginDirectory> directory_;
+  TimePoint directory_time_ = distant_past;
   HttpServer server_;
 };
 

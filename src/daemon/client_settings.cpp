@@ -35,14 +35,17 @@ CommonVideoSettings get_common_video_settings(const ClusterConfig& config, const
   return {get_codec_name(first), first.frame_scale};
 }
 
-nlohmann::ordered_json format_video_settings(const ClusterConfig& config, const Game& game) {
+ClientRequirements get_configured_requirements(const ClusterConfig& config, const Game& game) {
   const auto [codec_name, frame_scale] = get_common_video_settings(config, game);
-  const GameProfile profile = scale_game(game, frame_scale)->get_profile();
-  const FrameFormat& format = profile.frame_format;
+  return ClientRequirements::create(scale_game(game, frame_scale)->get_profile(), codec_name);
+}
+
+nlohmann::ordered_json format_video_settings(const ClientRequirements& requirements) {
+  const FrameFormat& format = requirements.frame_format;
   // The id is a string, since many JSON parsers round integers above 2^53.
-  return {{"compatibility_id", std::to_string(profile.compatibility_id)},
+  return {{"compatibility_id", std::to_string(requirements.compatibility_id_max)},
           {"frame_format", {{"width", format.width}, {"height", format.height}, {"has_alpha", format.has_alpha}}},
-          {"codec", codec_name}};
+          {"codec", requirements.codec_name}};
 }
 
 nlohmann::ordered_json format_site(const SiteDescriptor& site, const Address& address) {

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "daemon/cluster_config.h"
+#include "protocol/client_requirements.h"
 
 namespace twinrender {
 
@@ -14,8 +15,10 @@ struct CommonVideoSettings {
 
 /// Throws InputError if two edges of config differ in them, since no client could use both.
 CommonVideoSettings get_common_video_settings(const ClusterConfig& config, const Game& game);
-/// Returns the part of a client's settings that precedes its sites. Throws like get_common_video_settings().
-[[nodiscard]] nlohmann::ordered_json format_video_settings(const ClusterConfig& config, const Game& game);
+/// Returns those of an edge with this build of game and with config. Throws like get_common_video_settings().
+[[nodiscard]] ClientRequirements get_configured_requirements(const ClusterConfig& config, const Game& game);
+/// Returns the part of a client's settings that precedes its sites.
+[[nodiscard]] nlohmann::ordered_json format_video_settings(const ClientRequirements& requirements);
 [[nodiscard]] nlohmann::ordered_json format_site(const SiteDescriptor& site, const Address& address);
 /// Lists up to 8 servers of each of the 8 sites nearest to position. A site's servers start at first_server_index,
 /// modulo their number.

@@ -117,8 +117,7 @@ std::optional<AttemptReason> SiteAdmission::get_unavailability(TimePoint now, At
 std::optional<Refusal> SiteAdmission::find_refusal(TimePoint now, SessionId session_id,
                                                    const AttachRequest& request) const {
   const GameProfile& profile = site_.profile;
-  const std::uint64_t id_min =
-      profile.compatibility_id_min != 0 ? profile.compatibility_id_min : profile.compatibility_id;
+  const std::uint64_t id_min = ClientRequirements::get_compatibility_id_min(profile);
   if (request.compatibility_id < id_min || request.compatibility_id > profile.compatibility_id ||
       request.kind > AttemptKind::join || (request.eyes && !request.eyes->are_valid()) ||
       (request.join_payload ? request.join_payload->size() > input_payload_size_max

@@ -15,7 +15,8 @@ std::optional<RegisterSiteCommand> SiteRegistrar::take_command(TimePoint now, Ti
       now - submit_time_ >= (is_pending ? retry_interval : renewal_interval)) {
     submit_time_ = now;
     is_answer_pending_ = true;
-    return RegisterSiteCommand{site_, boot_id_, state_tick, content_versions_, is_ephemeral_, is_leaving_};
+    return RegisterSiteCommand{site_,         boot_id_,    state_tick,          content_versions_,
+                               is_ephemeral_, is_leaving_, client_requirements_};
   }
   return std::nullopt;
 }

@@ -27,8 +27,13 @@ struct SiteRegistration {
 /// Obtains and renews the lease on an edge's site id.
 class SiteRegistrar {
  public:
-  SiteRegistrar(SiteDescriptor site, BootId boot_id, ContentVersions content_versions = {}, bool is_ephemeral = false)
-      : site_(std::move(site)), boot_id_(boot_id), content_versions_(content_versions), is_ephemeral_(is_ephemeral) {}
+  SiteRegistrar(SiteDescriptor site, BootId boot_id, ContentVersions content_versions = {}, bool is_ephemeral = false,
+                std::optional<ClientRequirements> client_requirements = std::nullopt)
+      : site_(std::move(site)),
+        boot_id_(boot_id),
+        content_versions_(content_versions),
+        client_requirements_(std::move(client_requirements)),
+        is_ephemeral_(is_ephemeral) {}
 
   /// Returns the registration if it is due. state_tick is 0 before the first state.
   [[nodiscard]] std::optional<RegisterSiteCommand> take_command(TimePoint now, Tick state_tick);
@@ -52,6 +57,7 @@ class SiteRegistrar {
   SiteDescriptor site_;
   BootId boot_id_;
   ContentVersions content_versions_;
+  std::optional<ClientRequirements> client_requirements_;
   SiteRegistration registration_;
   bool is_ephemeral_;
   bool is_leaving_ = false;

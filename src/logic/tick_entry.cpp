@@ -38,7 +38,9 @@ bool is_valid_command(const Command& command) {
           [](const RegisterSiteCommand& registration) {
             const SiteDescriptor& site = registration.site;
             return !site.id.empty() && site.id.size() <= site_id_size_max && std::abs(site.position.latitude) <= 90 &&
-                   std::abs(site.position.longitude) <= 180;
+                   std::abs(site.position.longitude) <= 180 &&
+                   (!registration.client_requirements ||
+                    registration.client_requirements->codec_name.size() <= codec_name_size_max);
           },
           [](const RemoveSiteCommand& removal) { return removal.site_id.size() <= site_id_size_max; },
           [](const AdvanceClockCommand& advance) {

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "protocol/backend_commands.h"
+#include "protocol/client_requirements.h"
 #include "protocol/content_versions.h"
 #include "protocol/handover.h"
 #include "protocol/identifiers.h"
@@ -115,9 +116,12 @@ struct RegisterSiteCommand {
   bool is_ephemeral = false;
   /// The edge is about to exit. If it holds the lease, this removes its site for good.
   bool is_leaving = false;
+  /// Logins state them.
+  std::optional<ClientRequirements> client_requirements;
 
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.site, self.boot_id, self.request_tick, self.content_versions, self.is_ephemeral, self.is_leaving);
+    visit(self.site, self.boot_id, self.request_tick, self.content_versions, self.is_ephemeral, self.is_leaving,
+          Since(9, self.client_requirements));
   }
 };
 

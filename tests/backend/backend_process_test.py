@@ -36,7 +36,7 @@ def validate_value(value: Any, schema: dict[str, Any]) -> None:
     jsonschema.validate(value, schema | {"components": DESCRIPTION["components"]}, jsonschema.Draft202012Validator)
 
 
-class BackendProcessTest(ProcessFixture):
+class BackendFixture(ProcessFixture):
     def setUp(self) -> None:
         super().setUp()
         self.keys_directory = self.cluster_directory / "keys"
@@ -94,6 +94,8 @@ class BackendProcessTest(ProcessFixture):
         self.assertEqual(status, expected_status, reply)
         return reply
 
+
+class BackendProcessTest(BackendFixture):
     def test_server_gives_every_reply_of_its_description(self) -> None:
         self.start_cluster()
         echo = ECHO_COMMAND.pack(1, 1, 7)
@@ -168,6 +170,25 @@ class BackendProcessTest(ProcessFixture):
         self.start_fleet_edge("a", 0)
         settings = self.call_api("/v1/credentials", {"account_id": 1, "latitude": 0, "longitude": 0})
         self.assertEqual((settings["codec"], settings["frame_format"]["width"]), ("tile", 256))
+
+    def test_a_login_has_the_settings_that_most_edges_accept(self) -> None:
+        """The logic node's build and configuration have other ones."""
+        self.site_ids = []
+        self.start_cluster([1])
+        self.config_path.write_text(f'{self.config_path.read_text()}\n[edge_defaults]\ncodec = "tile"\n')
+
+        def wait_for_login(compatibility_id: str, *site_ids: str) -> None:
+            def get_login() -> tuple[str, str, list[str]]:
+                login = self.call_api("/v1/credentials", {"account_id": 1, "latitude": 0, "longitude": 0})
+                return login["compatibility_id"], login["codec"], sorted(site["id"] for site in login["sites"])
+
+            wait_until(lambda: get_login() == (compatibility_id, "tile", list(site_ids)))
+
+        self.start_fleet_edge("a", 0, TEST_COMPATIBILITY_IDS="77 77")
+        self.start_fleet_edge("b", 0.01, TEST_COMPATIBILITY_IDS="77 78")
+        wait_for_login("77", "a", "b")
+        self.start_fleet_edge("c", 0.02, TEST_COMPATIBILITY_IDS="78 78")
+        wait_for_login("78", "b", "c")
 
     def test_bad_requests_are_refused_with_their_cause_and_have_no_effect(self) -> None:
         self.start_cluster([1])
