@@ -6,16 +6,15 @@
 #include <atomic>
 #include <thread>
 
-#include "daemon/child_process_meter.h"
 #include "daemon/host_requirements.h"
 #include "daemon/wake_signal.h"
+#include "engine_process/child_process_meter.h"
+#include "runtime/cpu_clock.h"
 
 namespace twinrender {
 namespace {
 
 using Clock = std::chrono::steady_clock;
-
-constexpr Duration child_search_interval = 1s;
 
 std::atomic<bool>& get_abandonment_flag() {
   static std::atomic<bool> flag = false;
@@ -105,10 +104,10 @@ class RendererThreads::Thread final : public RendererExecutor {
       change_state([&] { state.is_in_scene = step == RendererStep::advance || step == RendererStep::frame; });
       driver.run_step(step);
       if (const TimePoint now = Clock::now(); driver.is_awaiting_publication() || now >= child_search_time) {
-        child_search_time = now + child_search_interval;
-        children.find_processes();
+        child_search_time = now + ChildProcessMeter::search_interval;
+        children.find_processes(list_thread_children());
       }
-      const MeasuredUsage usage = children.measure_usage();
+      const MeasuredUsage usage{children.read_cpu_time(), children.get_memory_bytes()};
       change_state([&] {
         state.is_in_scene = false;
         state.usage = usage;

@@ -9,6 +9,7 @@
 #include <mutex>
 #include <thread>
 
+#include "engine_process/child_process_meter.h"
 #include "engine_process/engine_memory.h"
 #include "engine_process/process_group.h"
 
@@ -17,8 +18,10 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-/// The supervisor checks the timeout and reads the engine's output this often. Replies and exits wake it at once.
+/// The supervisor checks the timeout and measures the engine this often. Replies, output and exits wake it at once.
 constexpr std::chrono::milliseconds supervision_interval{200};
+/// The least time between two reads of the output. It bounds the supervisor's CPU time, and the output to 64 MiB/s.
+constexpr std::chrono::milliseconds output_read_interval{1};
 /// A process closes its socket shortly before its exit status is known.
 constexpr std::chrono::milliseconds exit_status_timeout{1000};
 
@@ -162,18 +165,29 @@ class EngineRenderer final : public AsyncRenderer {
   void run_supervisor(const std::stop_token& stop_token) {
     pthread_setname_np(pthread_self(), "supervisor");
     std::optional<std::string> cause;
-    for (Clock::time_point output_time; !cause && !stop_token.stop_requested();) {
-      std::array<pollfd, 2> descriptors{
-          {{sockets_.edge_end.get_value(), POLLIN}, {processes_.get_exit_descriptor(), POLLIN}}};
-      poll(descriptors.data(), descriptors.size(), supervision_interval.count());
+    Clock::time_point next_report_time;
+    for (Clock::time_point next_output_time; !cause && !stop_token.stop_requested();) {
+      const bool is_output_due = Clock::now() >= next_output_time;
+      std::array<pollfd, 3> descriptors{{{sockets_.edge_end.get_value(), POLLIN},
+                                         {processes_.get_exit_descriptor(), POLLIN},
+                                         {is_output_due ? processes_.get_output_descriptor() : -1, POLLIN}}};
+      poll(descriptors.data(), descriptors.size(),
+           (is_output_due ? supervision_interval : output_read_interval).count());
       if (descriptors[0].revents != 0) {
         cause = receive_reply();
       } else {
         cause = descriptors[1].revents != 0 ? describe_exit() : check_timeout();
       }
-      if (const Clock::time_point now = Clock::now(); now >= output_time) {
-        output_time = now + supervision_interval;
+      const Clock::time_point now = Clock::now();
+      if (descriptors[2].revents != 0) {
+        next_output_time = now + output_read_interval;
         processes_.read_output();
+      }
+      if (now >= next_report_time) {
+        next_report_time = now + supervision_interval;
+        if (now >= next_search_time_) {
+          find_processes();
+        }
         report_usage();
       }
     }
@@ -200,6 +214,7 @@ class EngineRenderer final : public AsyncRenderer {
   std::optional<std::string> handle_reply(const EngineReply& reply, std::span<const Cue> cues) {
     std::unique_lock lock(mutex_);
     if (reply.type == EngineReplyType::ready && !flags_) {
+      find_processes();
       report_usage();
       flags_ = reply.flags;
       restart_timeout();
@@ -254,8 +269,14 @@ class EngineRenderer final : public AsyncRenderer {
     return processes_.wait_for_exit(exit_status_timeout).value_or("closed its connection");
   }
 
-  /// The edge itself measures the memory and the CPU time of the whole process tree, after each call of the renderer.
-  void report_usage() { listener_.report_usage({processes_.read_cpu_time(), device_time_, memory_.get_size()}); }
+  void find_processes() {
+    next_search_time_ = Clock::now() + ChildProcessMeter::search_interval;
+    meter_.find_processes(list_process_group(processes_.get_process_id()));
+  }
+
+  void report_usage() {
+    listener_.report_usage({meter_.read_cpu_time(), device_time_, memory_.get_size() + meter_.get_memory_bytes()});
+  }
 
   void fail_engine(const std::string& cause) {
     processes_.kill_processes();
@@ -275,7 +296,9 @@ class EngineRenderer final : public AsyncRenderer {
   EngineMemory memory_;
   SocketPair sockets_;
   ProcessGroup processes_;
-  /// Only the supervisor uses these two.
+  /// Only the supervisor uses these four.
+  ChildProcessMeter meter_;
+  Clock::time_point next_search_time_;
   std::chrono::nanoseconds device_time_{};
   EngineReplyWithCues message_;
 

@@ -9,6 +9,7 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <condition_variable>
 #include <csignal>
 #include <cstring>
 #include <fstream>
@@ -64,7 +65,8 @@ class SpawnOptions {
     check_spawn_result(posix_spawn_file_actions_adddup2(&actions_, copies_.back().get_value(), target), "adddup2");
   }
 
-  pid_t spawn_process(std::vector<std::string> command) {
+  /// Sets parent_thread to the process's parent, which runs until it is asked to stop.
+  pid_t spawn_process(std::vector<std::string> command, std::jthread& parent_thread) {
     check_spawn_result(posix_spawn_file_actions_addopen(&actions_, STDIN_FILENO, "/dev/null", O_RDONLY, 0), "addopen");
     for (int descriptor = STDERR_FILENO + 1; descriptor < engine_socket_descriptor; ++descriptor) {
       check_spawn_result(posix_spawn_file_actions_addclose(&actions_, descriptor), "addclose");
@@ -76,9 +78,20 @@ class SpawnOptions {
     pid_t process_id = 0;
     // A child holds a copy of its parent thread's descriptor table until it first runs. If the edge were killed
     // meanwhile, its sockets would stay bound, and its restart would fail.
-    auto result = std::async(std::launch::async, [&] {
-      unshare_descriptors();
-      return posix_spawnp(&process_id, arguments[0], &actions_, &attributes_, arguments.data(), environ);
+    std::promise<int> error;
+    std::future<int> result = error.get_future();
+    parent_thread = std::jthread([&, error = std::move(error)](const std::stop_token& stop_token) mutable {
+      pthread_setname_np(pthread_self(), "engine parent");
+      const bool is_unshared = unshare_descriptors();
+      const int error_number =
+          posix_spawnp(&process_id, arguments[0], &actions_, &attributes_, arguments.data(), environ);
+      if (is_unshared) {
+        close_range(STDERR_FILENO + 1, std::numeric_limits<int>::max(), 0);
+      }
+      error.set_value(error_number);
+      std::mutex mutex;
+      std::unique_lock lock(mutex);
+      std::condition_variable_any().wait(lock, stop_token, [] { return false; });
     });
     check_spawn_result(result.get(), "cannot start the engine " + command[0]);
     return process_id;
@@ -86,8 +99,8 @@ class SpawnOptions {
 
  private:
   /// Gives the calling thread its own descriptor table with only the standard streams and copies_. Before Linux 5.9, or
-  /// where a filter forbids close_range(), the table stays shared and nothing is closed.
-  void unshare_descriptors() const {
+  /// where a filter forbids close_range(), the table stays shared, nothing is closed, and it returns false.
+  [[nodiscard]] bool unshare_descriptors() const {
     // A signal handler on this thread would lack its descriptors.
     sigset_t signals;
     sigfillset(&signals);
@@ -96,12 +109,14 @@ class SpawnOptions {
     std::ranges::transform(copies_, std::back_inserter(kept_descriptors), &OwnedDescriptor::get_value);
     std::ranges::sort(kept_descriptors, std::greater());
     int last_descriptor = std::numeric_limits<int>::max();
+    bool is_unshared = false;
     for (const int descriptor : kept_descriptors) {
       if (descriptor < last_descriptor) {
-        close_range(descriptor + 1, last_descriptor, CLOSE_RANGE_UNSHARE);
+        is_unshared |= close_range(descriptor + 1, last_descriptor, CLOSE_RANGE_UNSHARE) == 0;
       }
       last_descriptor = descriptor - 1;
     }
+    return is_unshared;
   }
 
   posix_spawn_file_actions_t actions_{};
@@ -136,7 +151,7 @@ void ProcessGroup::start_process(const EngineProcessSettings& settings, int sock
     options.pass_descriptor(writer.get_value(), STDERR_FILENO);
     output_ = std::move(reader);
   }
-  process_id_ = options.spawn_process(settings.command);
+  process_id_ = options.spawn_process(settings.command, parent_thread_);
 }
 
 void ProcessGroup::confine_process(const EngineProcessSettings& settings) {
@@ -153,14 +168,6 @@ void ProcessGroup::confine_process(const EngineProcessSettings& settings) {
     check_system_call(prlimit(process_id_, RLIMIT_DATA, &limit, nullptr), "prlimit");
   }
   std::ofstream(fmt::format("/proc/{}/oom_score_adj", process_id_)) << engine_oom_score_adjustment;
-}
-
-std::chrono::nanoseconds ProcessGroup::read_cpu_time() const {
-  timespec time{};
-  if (clockid_t clock_id{}; clock_getcpuclockid(process_id_, &clock_id) == 0) {
-    clock_gettime(clock_id, &time);
-  }
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
 std::optional<std::string> ProcessGroup::wait_for_exit(std::chrono::milliseconds timeout) const {
@@ -180,6 +187,8 @@ const std::string& ProcessGroup::read_output() {
   if (const ssize_t size = read(output_.get_value(), buffer.data(), buffer.size()); size > 0) {
     output_tail_.append(buffer.data(), size);
     output_tail_.erase(0, output_tail_.size() - std::min(output_tail_.size(), output_tail_size));
+  } else if (size == 0) {
+    output_ = OwnedDescriptor();
   }
   return output_tail_;
 }

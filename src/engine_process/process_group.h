@@ -2,6 +2,7 @@
 
 #include <array>
 #include <optional>
+#include <thread>
 
 #include "engine_process/owned_descriptor.h"
 #include "twinrender/engine_process.h"
@@ -22,8 +23,8 @@ class ProcessGroup {
   [[nodiscard]] pid_t get_process_id() const { return process_id_; }
   /// Returns a descriptor that is readable once the leader has exited.
   [[nodiscard]] int get_exit_descriptor() const { return exit_descriptor_.get_value(); }
-  /// Returns the leader's, or 0 if it cannot be read.
-  [[nodiscard]] std::chrono::nanoseconds read_cpu_time() const;
+  /// Returns a descriptor that is readable while read_output() has work, or -1.
+  [[nodiscard]] int get_output_descriptor() const { return output_.get_value(); }
   /// Returns a phrase such as "exited with status 1", or nothing if the leader still runs after timeout.
   [[nodiscard]] std::optional<std::string> wait_for_exit(std::chrono::milliseconds timeout) const;
   /// Discards a bounded amount of the group's output without blocking, and returns the last bytes so far.
@@ -35,6 +36,8 @@ class ProcessGroup {
   void confine_process(const EngineProcessSettings& settings);
   void reap_processes() const;
 
+  /// It outlives the leader, which may have set PR_SET_PDEATHSIG. That signal comes when the parent thread exits.
+  std::jthread parent_thread_;
   pid_t process_id_ = 0;
   OwnedDescriptor exit_descriptor_;
   OwnedDescriptor output_;

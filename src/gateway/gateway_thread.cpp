@@ -28,7 +28,7 @@ Address get_loopback_address(const Address& address) {
   return parse_numeric_address(is_ipv4(address) || is_wildcard ? "127.0.0.1:0" : "[::1]:0");
 }
 
-/// An epoll instance. A descriptor leaves it by being closed.
+/// An epoll instance.
 class Poller {
  public:
   Poller() { add_descriptor(interrupt_descriptor_.get_value(), this); }
@@ -38,6 +38,12 @@ class Poller {
   void add_descriptor(int descriptor, void* owner) const {
     epoll_event event{EPOLLIN, {owner}};
     check_result(epoll_ctl(descriptor_.get_value(), EPOLL_CTL_ADD, descriptor, &event));
+  }
+
+  /// Call it before descriptor is closed. close() does not remove it while a child process or another descriptor table
+  /// has a copy.
+  void remove_descriptor(int descriptor) const {
+    epoll_ctl(descriptor_.get_value(), EPOLL_CTL_DEL, descriptor, nullptr);
   }
 
   /// A timeout_ms of -1 is infinite.
@@ -64,14 +70,24 @@ class Poller {
 
 /// Only this machine can reach it.
 struct LoopbackPath final : EdgePath {
-  LoopbackPath(const Address& browser_address, const Address& edge_address)
-      : browser(browser_address), edge(edge_address), socket(get_loopback_address(edge), {false}) {}
+  /// socket_poller outlives this object.
+  LoopbackPath(const Poller& socket_poller, const Address& browser_address, const Address& edge_address)
+      : poller(socket_poller),
+        browser(browser_address),
+        edge(edge_address),
+        socket(get_loopback_address(edge), {false}) {
+    poller.add_descriptor(socket.get_descriptor(), this);
+  }
+  LoopbackPath(const LoopbackPath&) = delete;
+  LoopbackPath& operator=(const LoopbackPath&) = delete;
+  ~LoopbackPath() override { poller.remove_descriptor(socket.get_descriptor()); }
 
   void send_to_edge(ByteView datagram) override {
     socket.send_datagram(edge, datagram);
     socket.flush();
   }
 
+  const Poller& poller;
   Address browser;
   Address edge;
   UdpSocket socket;
@@ -80,6 +96,9 @@ struct LoopbackPath final : EdgePath {
 }  // namespace
 
 class GatewayThread::Implementation final : private GatewayNetwork {
+  /// First, so that it outlives the paths of gateway.
+  Poller poller_;
+
  public:
   Implementation(std::unique_ptr<UdpSocket> socket, std::size_t connection_count_max, std::vector<TokenKey> keys)
       : gateway(connection_count_max, *this, random_),
@@ -163,9 +182,7 @@ class GatewayThread::Implementation final : private GatewayNetwork {
 
   std::unique_ptr<EdgePath> open_path(const Address& browser) override {
     try {
-      auto path = std::make_unique<LoopbackPath>(browser, edge_address_);
-      poller_.add_descriptor(path->socket.get_descriptor(), path.get());
-      return path;
+      return std::make_unique<LoopbackPath>(poller_, browser, edge_address_);
     } catch (const std::system_error&) {
       return nullptr;
     }
@@ -174,7 +191,6 @@ class GatewayThread::Implementation final : private GatewayNetwork {
   SystemRandom random_;
   std::unique_ptr<UdpSocket> socket_;
   Address edge_address_;
-  Poller poller_;
   std::jthread thread_;
 };
 

@@ -13,10 +13,12 @@
 #include "emulation/fault_commands.h"
 #include "emulation/network_emulation.h"
 #include "runner/child_process.h"
+#include "simulator/forwarding_game.h"
 #include "support/loopback_nodes.h"
 #include "support/temporary_directory.h"
 #include "support/wait_until.h"
 #include "twinrender/command_line.h"
+#include "twinrender/engine_process.h"
 
 namespace twinrender {
 namespace {
@@ -32,6 +34,7 @@ class RunningClusterTest : public testing::Test {
     EdgeConfig& edge = config.edges.emplace_back(EdgeConfig{make_node_config(7010)});
     edge.settings.site.id = "north";
     edge.settings.worker_count = 2;
+    edge.settings.spare_renderer_count = spare_renderer_count;
     edge.feed_node_ids = {1};
     edge.load_log_path = directory.get_path() / "load.csv";
     generate_keys(config.keys_directory);
@@ -76,6 +79,7 @@ class RunningClusterTest : public testing::Test {
   TemporaryDirectory directory;
   std::filesystem::path config_path = directory.get_path() / "cluster.toml";
   std::unique_ptr<Game> game = create_creatures_game();
+  std::uint32_t spare_renderer_count = EdgeSettings{}.spare_renderer_count;
   ClusterConfig config;
   std::vector<std::future<void>> nodes;
 };
@@ -134,6 +138,34 @@ TEST_F(RunningClusterTest, commands_do_not_act_on_a_cluster_with_another_name) {
   run_command({"site", "remove", "north", "--timeout", "0.2"}, 1);
   EXPECT_FALSE(get_edge_status().statistics.is_draining);
   wait_until([&] { return ClusterAdmin(config).query_leader().sites.size() == 1; });
+}
+
+/// Each engine has a descendant with 64 MiB of private memory.
+class LauncherGame final : public ForwardingGame {
+ public:
+  explicit LauncherGame(const Game& game) : ForwardingGame(game), profile_(game.get_profile()) {
+    profile_.has_inline_renderers = false;
+  }
+
+  [[nodiscard]] const GameProfile& get_profile() const override { return profile_; }
+  [[nodiscard]] std::unique_ptr<AsyncRenderer> create_async_renderer(const RendererSettings& /*settings*/,
+                                                                     RendererListener& listener) const override {
+    return create_engine_renderer(
+        {.command = {"sh", "-c", R"("$0" use_resources & "$0" echo; exit)", SCRIPTED_ENGINE_PATH},
+         .request_timeout = 60s},
+        get_profile(), listener);
+  }
+
+ private:
+  GameProfile profile_;
+};
+
+TEST_F(RunningClusterTest, an_edge_measures_the_descendants_of_its_engines) {
+  static const std::unique_ptr<Game> rules = create_creatures_game();
+  game = std::make_unique<LauncherGame>(*rules);
+  spare_renderer_count = 2;
+  start_cluster(false);
+  wait_until([&] { return get_edge_status().statistics.renderer_memory_bytes > std::uint64_t{2 * 64} << 20U; });
 }
 
 TEST_F(RunningClusterTest, a_learner_joins_and_leaves) {

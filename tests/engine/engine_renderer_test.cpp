@@ -59,6 +59,9 @@ class RecordingListener final : public RendererListener {
     const auto lock = wait_until([&] { return usage_.device_time > 0s; });
     return usage_;
   }
+  void wait_for_usage(std::chrono::nanoseconds cpu_time_min, std::uint64_t memory_bytes_min) {
+    wait_until([&] { return usage_.cpu_time >= cpu_time_min && usage_.memory_bytes >= memory_bytes_min; });
+  }
 
   /// Read it after wait_for_frames().
   std::vector<std::pair<std::uint64_t, Bytes>> cues;
@@ -292,6 +295,37 @@ TEST_F(EngineRendererTest, an_engine_may_print_more_than_a_pipe_holds) {
   submit_frame(1);
   listener.wait_for_frames(1);
   EXPECT_EQ(read_frame<Tick>(0), 1);
+}
+
+// At one read per supervision interval, this output takes 51 s.
+TEST_F(EngineRendererTest, an_engine_that_prints_16_mib_meets_its_request_timeout) {
+  settings.request_timeout = 30s;
+  start_engine("print_16_mib");
+  submit_frame(1);
+  listener.wait_for_frames(1);
+  EXPECT_EQ(read_frame<Tick>(0), 1);
+}
+
+TEST_F(EngineRendererTest, the_usage_includes_a_child_an_orphan_and_a_descendant_in_another_group) {
+  start_command({"sh", "-c",
+                 R"("$0" use_resources & ("$0" use_resources &); setsid setpriv --pdeathsig KILL "$0" use_resources &
+                    exec "$0" echo)",
+                 SCRIPTED_ENGINE_PATH});
+  listener.wait_for_usage(600ms, std::uint64_t{3 * 64} << 20U);
+}
+
+TEST_F(EngineRendererTest, the_usage_includes_descendants_that_have_exited_before_any_measurement) {
+  start_command({"sh", "-c", R"((ulimit -t 1; while :; do :; done) & wait; exec "$0" echo)", SCRIPTED_ENGINE_PATH});
+  listener.wait_for_usage(900ms, 0);
+}
+
+TEST_F(EngineRendererTest, the_parent_thread_of_an_engine_outlives_it) {
+  std::thread([&] { start_engine("set_parent_death_signal"); }).join();
+  // The children of a thread that exits pass to the main thread. An earlier signal setting would have killed this one.
+  std::ifstream main_thread_children("/proc/thread-self/children");
+  EXPECT_EQ(main_thread_children.peek(), EOF);
+  submit_frame(1);
+  listener.wait_for_frames(1);
 }
 
 TEST_F(EngineRendererTest, a_crash_is_reported_with_its_signal_and_output) {

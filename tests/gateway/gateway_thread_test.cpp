@@ -5,7 +5,13 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <filesystem>
+#include <fstream>
+
+#include "engine_process/owned_descriptor.h"
+#include "gateway/gateway_fixture.h"
 #include "runtime/address_text.h"
+#include "support/wait_until.h"
 
 namespace twinrender {
 namespace {
@@ -31,6 +37,51 @@ TEST(GatewayThread, leaks_no_descriptor_if_its_start_fails) {
   EXPECT_THROW(GatewayThread(std::move(socket), 1, {}), std::system_error);
   ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &original_limit), 0);
   EXPECT_EQ(fcntl(free_descriptor, F_GETFD), -1);
+}
+
+/// Returns the number of descriptors in all epoll instances of this process.
+int count_polled_descriptors() {
+  int count = 0;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fdinfo")) {
+    std::ifstream file(entry.path());
+    count += static_cast<int>(std::count(std::istream_iterator<std::string>(file), {}, "tfd:"));
+  }
+  return count;
+}
+
+TEST(GatewayThread, stops_polling_a_closed_path_of_which_another_descriptor_table_has_a_copy) {
+  GatewayFixture fixture;
+  auto sockets = UdpSocket::open_group(parse_numeric_address("127.0.0.1:0"), 1, {}, true);
+  const Address edge = sockets[0]->get_local_address();
+  const GatewayThread gateway(std::move(sockets.back()), 1, {fixture.key});
+  UdpSocket browser(parse_numeric_address("127.0.0.1:0"));
+  const auto send_datagram = [&](ByteView datagram) {
+    browser.send_datagram(edge, datagram);
+    browser.flush();
+  };
+  const DtlsContext context(SSL_CTX_new(DTLS_client_method()));
+  DtlsSession dtls(*context, send_datagram);
+  send_datagram(encode_binding_request(fixture.issue_ice_credentials(1)));
+  wait_until([&] { return browser.receive([](const Address&, ByteView) {}) > 0; });
+  dtls.handle_datagram({}, [](ByteView) {});
+  std::optional<SctpPeer> peer;
+  wait_until([&] {
+    browser.receive([&](const Address&, ByteView datagram) {
+      dtls.handle_datagram(datagram, [&](ByteView packet) { peer.emplace(packet); });
+    });
+    return peer.has_value();
+  });
+  dtls.send_record(peer->encode_init_ack());
+  dtls.send_record(peer->encode_cookie_ack());
+  const int initial_count = count_polled_descriptors();
+  const int path_descriptor = find_lowest_free_descriptor();
+  dtls.send_record(peer->encode_data(100, Bytes{3, 0}));
+  wait_until([&] { return sockets[0]->receive([](const Address&, ByteView) {}) > 0; });
+  ASSERT_EQ(count_polled_descriptors(), initial_count + 1);
+  const OwnedDescriptor copy(check_system_call(dup(path_descriptor), "dup"));
+  dtls.send_record(peer->encode_packet(6, 0, {}));
+  wait_until([&] { return gateway.get_statistics().connection_count == 0; });
+  EXPECT_EQ(count_polled_descriptors(), initial_count);
 }
 
 }  // namespace

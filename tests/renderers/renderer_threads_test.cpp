@@ -11,8 +11,8 @@
 #include <set>
 #include <thread>
 
-#include "daemon/child_process_meter.h"
 #include "edge/renderers/renderer_pool.h"
+#include "runtime/cpu_clock.h"
 #include "simulator/forwarding_game.h"
 #include "simulator/tiny_game.h"
 #include "support/wait_until.h"

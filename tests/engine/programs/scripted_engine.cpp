@@ -1,6 +1,7 @@
 // Usage: scripted_engine BEHAVIOR. An engine process that echoes its scenes, or misbehaves as BEHAVIOR names.
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -8,6 +9,7 @@
 #include <csignal>
 #include <cstdio>
 #include <cstring>
+#include <ctime>
 #include <filesystem>
 #include <limits>
 
@@ -58,6 +60,9 @@ void handle_first_frame(std::string_view behavior, int memory_descriptor) {
   } else if (behavior == "allocate" &&
              mmap(nullptr, std::size_t{1} << 30U, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) == MAP_FAILED) {
     _exit(12);
+  } else if (behavior == "print_16_mib") {
+    std::printf("%16777216d", 0);
+    std::fflush(stdout);
   } else if (behavior == "print") {
     std::printf("%200000d", 0);
     std::fflush(stdout);
@@ -74,6 +79,17 @@ int main(int /*argc*/, char** argv) {  // NOLINT(bugprone-exception-escape): an 
     std::printf("descriptor_count=%d blocked=%d leader=%d", count_descriptors(), sigismember(&blocked_signals, SIGTERM),
                 getpgrp() == getpid() ? 1 : 0);
     return 3;
+  }
+  if (behavior == "use_resources") {
+    // 64 MiB of private memory, and 10 ms of CPU time in every 50 ms.
+    std::ignore = mmap(nullptr, std::size_t{64} << 20U, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
+    while (usleep(40'000) == 0) {
+      for (const std::clock_t end_time = std::clock() + CLOCKS_PER_SEC / 100; std::clock() < end_time;) {
+      }
+    }
+  }
+  if (behavior == "set_parent_death_signal") {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
   }
   const int memory_descriptor = dup(engine_memory_descriptor);
   twinrender_engine* engine = nullptr;
