@@ -87,6 +87,11 @@ void collect_node_statistics(const LocalCluster& cluster, HostResult& result) {
     node->process.resume_process();
     if (const std::optional<LogicStatus> status = node->find_status(&AdminClient::get_logic_status)) {
       result.logic_nodes.push_back(describe_logic_node(*status));
+      // No fault of a scenario halts a node, and the others would hide its loss.
+      if (status->replica.halt) {
+        result.failures.push_back(fmt::format("{} has halted at tick={}; its log has the cause",
+                                              node->process.get_name(), status->replica.halt->tick));
+      }
     }
   }
   for (const auto& [edge_index, node] : cluster.get_edges()) {

@@ -82,7 +82,8 @@ void remove_expired_keys(const ClusterConfig& config, const EdgeReplies& replies
 /// token_lifetime_s. Returns the key's new state.
 KeyState retire_unused_key(const ClusterConfig& config, std::uint32_t key_id, int token_lifetime_s) {
   const std::int64_t issuing_end_unix_s = load_issuing_end_unix_s(config.keys_directory, key_id);
-  EdgeReplies replies = ClusterAdmin(config).query_all_edges();
+  // A heartbeat lacks the tokens in use, and with a command none stands in for an edge's reply.
+  EdgeReplies replies = ClusterAdmin(config).query_all_edges([](const AdminClient&) {});
   std::erase_if(replies, std::mem_fn(&NodeReply<EdgeStatus>::is_down));
   const std::int64_t now_unix_s = std::time(nullptr);
   const std::vector<std::string> uses =

@@ -11,6 +11,19 @@
 namespace twinrender {
 namespace {
 
+/// CLI11 converts an empty text, as of an unset shell variable, to 0. JSON replaces bytes that are not UTF-8.
+std::string find_text_error(const std::string& text) {
+  if (text.empty()) {
+    return "the value must not be empty";
+  }
+  try {
+    std::ignore = nlohmann::json(text).dump();
+    return "";
+  } catch (const nlohmann::json::type_error&) {
+    return "the value must be UTF-8";
+  }
+}
+
 void add_edge_command(CLI::App& app, CommandContext& context, NodeHooks (*extension)(const NodeEnvironment&)) {
   CLI::App* edge = app.add_subcommand("edge", "Run an edge site");
   edge->preparse_callback([](std::size_t) { defer_reload_signal(); });
@@ -19,13 +32,16 @@ void add_edge_command(CLI::App& app, CommandContext& context, NodeHooks (*extens
   edge->add_option("--site", identity->site_id, "Its site_id. Without --address, it selects an [[edge]] table")
       ->required()
       ->type_name("ID")
+      ->check(find_text_error)
       ->envname("TWINRENDER_SITE");
   CLI::Option* address = edge->add_option("--address", identity->address, "Where clients reach an edge without a table")
                              ->type_name("HOST:PORT")
+                             ->check(find_text_error)
                              ->envname("TWINRENDER_ADDRESS");
   const auto add_key_option = [&](const char* name, auto& value, const char* type_name, const char* variable) {
     return edge->add_option(name, value, "As in an [[edge]] table")
         ->type_name(type_name)
+        ->check(find_text_error)
         ->envname(variable)
         ->needs(address);
   };

@@ -72,7 +72,9 @@ Connection* FeedNetwork::find_connection(ConnectionId connection_id) const {
 
 bool FeedNetwork::try_send_telemetry(ConnectionId connection_id, const Bytes& message) {
   Connection* connection = find_connection(connection_id);
-  if (connection == nullptr || list_foreign_nodes().contains(connection->get_peer_node_id())) {
+  // Commands and the dashboard read only the members of the edge's cluster.
+  if (connection == nullptr || receiver_->get_cluster_choice().is_foreign(connection_id) ||
+      receiver_->is_removed_node(connection->get_peer_node_id())) {
     return false;
   }
   connection->send_message_now(message, FrameType::telemetry);

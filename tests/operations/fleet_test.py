@@ -124,6 +124,8 @@ class FleetTest(ProcessFixture):
             "flags: latitude is 91": ["--site", "c", "--address", "127.0.0.1:1", "--latitude", 91, "--longitude", 0],
             "requires": ["--site", "c", "--address", "127.0.0.1:1"],
             "also has site_id=a": ["--site", "a", "--address", "127.0.0.1:1", *position],
+            "must not be empty": ["--site", "c", "--address", "127.0.0.1:1", "--latitude", "", "--longitude", 0],
+            "must be UTF-8": ["--site", "m\udcfcnchen", "--address", "127.0.0.1:1", *position],
             "no [[edge]] table": ["--site", "c"],
         }
         for message, arguments in cases.items():

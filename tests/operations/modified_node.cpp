@@ -2,6 +2,7 @@
 //   TEST_RULES=undeclared   A tap scores 10 more points, under the same rules version.
 //   TEST_RULES=declared     The same change as rules version 2.
 //   TEST_RULES=newest       Version 2 without its predecessor.
+//   TEST_MARKER_DIRECTORY   A logic node that finds its marker here has restarted, and takes TEST_RULES=undeclared.
 //   TEST_MIGRATION_MS       The migration to version 2 takes this much longer.
 //   TEST_LOAD_MS            Renderers are pooled, and each creation takes this much longer.
 //   TEST_SYNC_DELAY_MS      fdatasync takes this much longer.
@@ -13,6 +14,7 @@
 
 #include <atomic>
 #include <cstdio>
+#include <filesystem>
 #include <thread>
 
 #include "creatures/creatures_game.h"
@@ -163,5 +165,11 @@ std::chrono::steady_clock::time_point std::chrono::steady_clock::now() noexcept 
 }
 
 int main(int argc, char** argv) {
+  const std::filesystem::path marker_directory = twinrender::get_variable("TEST_MARKER_DIRECTORY");
+  for (const std::string_view argument : std::span(argv, argc)) {
+    if (!marker_directory.empty() && argument.starts_with("--id=") && !create_directory(marker_directory / argument)) {
+      setenv("TEST_RULES", "undeclared", 1);  // NOLINT(concurrency-mt-unsafe): no other thread runs yet
+    }
+  }
   return twinrender::run_command_line(argc, argv, twinrender::BonusGame(*twinrender::create_creatures_game()));
 }

@@ -46,6 +46,8 @@ class ClusterChoice {
     return cluster_id_ == cluster_id;
   }
 
+  void handle_disconnect(ConnectionId connection_id) { answers_.erase(connection_id); }
+
   [[nodiscard]] const std::optional<std::uint64_t>& get_cluster_id() const { return cluster_id_; }
   /// Returns whether the connection's last answer named another cluster.
   [[nodiscard]] bool is_foreign(ConnectionId connection_id) const {

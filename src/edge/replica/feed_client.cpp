@@ -29,6 +29,7 @@ void FeedClient::handle_disconnect(TimePoint now, ConnectionId connection_id) {
   if (connections_.at(connection_id)) {
     selector_.handle_failure(now, connection_id, FeedChangeReason::disconnected);
     connections_[connection_id].reset();
+    cluster_choice_.handle_disconnect(connection_id);
   }
 }
 

@@ -82,6 +82,7 @@ class FeedClient {
   /// connection as closed: the host must close it before it delivers another event, and dial the new target.
   [[nodiscard]] const SpareFeedTargets& get_spare_targets() const { return spare_nodes_.get_targets(); }
   [[nodiscard]] const ClusterChoice& get_cluster_choice() const { return cluster_choice_; }
+  [[nodiscard]] bool is_removed_node(std::uint64_t node_id) const { return spare_nodes_.is_removed(node_id); }
 
  private:
   void handle_pong(TimePoint now, ConnectionId connection_id, const FeedPong& pong);

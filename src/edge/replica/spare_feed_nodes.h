@@ -25,6 +25,8 @@ class SpareFeedNodes {
       std::span<const std::optional<ConnectionId>> subscribed_ids,
       std::optional<SubscriptionId> pending_subscription_id = std::nullopt);
   [[nodiscard]] const SpareFeedTargets& get_targets() const { return targets_; }
+  /// Returns false while the membership is unknown.
+  [[nodiscard]] bool is_removed(std::uint64_t node_id) const { return !members_.empty() && !is_member(node_id); }
 
  private:
   [[nodiscard]] bool is_member(std::uint64_t node_id) const;
