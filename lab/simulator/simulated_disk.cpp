@@ -7,7 +7,7 @@
 namespace twinrender {
 
 SimulatedDisk::SimulatedDisk(std::function<TimePoint()> get_time, std::uint64_t seed)
-    : get_time_(std::move(get_time)), random_(seed) {}
+    : get_time_(std::move(get_time)), random_(seed), secret_random_(~seed) {}
 
 std::vector<std::string> SimulatedDisk::list_files() const {
   std::vector<std::string> names;

@@ -22,6 +22,7 @@ class SimulatedDisk final : public Disk {
 
   [[nodiscard]] std::vector<std::string> list_files() const override;
   [[nodiscard]] Bytes read_file(const std::string& name) const override;
+  [[nodiscard]] std::uint64_t generate_secret() override { return secret_random_(); }
   void archive_files(const std::string& /*subdirectory_name*/, const std::string& /*last_name*/) override {
     files_.clear();
   }
@@ -80,6 +81,7 @@ class SimulatedDisk final : public Disk {
 
   std::function<TimePoint()> get_time_;
   std::mt19937_64 random_;
+  std::mt19937_64 secret_random_;
   Files files_;
   std::array<Queue, disk_queue_count> queues_;
   Duration latency_min_ = 1ms;

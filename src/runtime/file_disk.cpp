@@ -17,6 +17,7 @@
 #include "protocol/overloaded.h"
 #include "protocol/time.h"
 #include "protocol/wire.h"
+#include "runtime/system_random.h"
 
 namespace twinrender {
 namespace {
@@ -361,6 +362,10 @@ bool FileDisk::is_copied_file(const std::string& name) const {
   const ByteView stored_stamp = ByteView(contents).last(stamp.size());
   return std::ranges::equal(stored_stamp.first(origin_marker.size()), origin_marker) &&
          !std::ranges::equal(stored_stamp, stamp);
+}
+
+std::uint64_t FileDisk::generate_secret() {
+  return SystemRandom().draw<std::uint64_t>();
 }
 
 void FileDisk::archive_files(const std::string& subdirectory_name, const std::string& last_name) {

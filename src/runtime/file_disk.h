@@ -22,6 +22,7 @@ class FileDisk : public Disk {
   [[nodiscard]] std::vector<std::string> list_files() const override;
   [[nodiscard]] Bytes read_file(const std::string& name) const override;
   [[nodiscard]] bool is_copied_file(const std::string& name) const override;
+  [[nodiscard]] std::uint64_t generate_secret() override;
   void archive_files(const std::string& subdirectory_name, const std::string& last_name) override;
   void submit_operation(DiskQueue queue, std::uint64_t sequence, DiskOperation operation) override;
 

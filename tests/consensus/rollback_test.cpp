@@ -388,7 +388,9 @@ class SoleVoterDisk : public testing::Test {
     const auto [term, index] = load_last_position(files);
     get_last_segment().resize(get_last_segment().size() + 4096);
     const EntryRecord record{{term, index + 1}, is_missing_entry_committed ? index + 1 : index, {term}};
-    std::ranges::copy(encode_log_record(2, record), std::back_inserter(get_last_segment()));
+    const SegmentKey key = decode_segment(2, get_last_segment()).key;
+    std::ranges::copy(encode_log_record(2, record, key, get_last_segment().size()),
+                      std::back_inserter(get_last_segment()));
     node.record.reboot_machine();
   }
 

@@ -20,6 +20,11 @@ constexpr std::string_view chained_segment_hex =
     "5457524c94c69e8138000000010102000000000000002800000000000000280000000000000003000000000000000114"
     "09000000050000000000000000000000000000005457524cb8bc99ef2e00000003010300000000000000290000000000"
     "00002800000000000000030000000000000000026869f6bc88b7cd0e565f";
+constexpr std::string_view tagged_segment_hex =
+    "5457524c1245f54c33000000030205000000000000000600000000000000000200000000000000280000000000000034"
+    "12000000000000c635846c977e12a95457524c9dc37c8912000000010003000000000000009a3d8e11c504e316545752"
+    "4cc870e84b36000000030102000000000000002800000000000000270000000000000003000000000000000002686900"
+    "00000000000000a9a1e343890ec524";
 constexpr EntryHash barrier_hash = 0x5F560ECDB788BCF6U;
 constexpr EntryHash command_hash = 0x78F31A86D479BF2AU;
 constexpr std::string_view version_4_hex = "5457524c942b6fd50100000004";
@@ -61,6 +66,19 @@ TEST_F(Storage, writes_the_pinned_format) {
   builder.append_state({});
   builder.append_state(Bytes{'k'});
   EXPECT_EQ(builder.finish_file().copy_bytes(), parse_hex(version_3_snapshot_hex));
+}
+
+TEST_F(Storage, writes_and_loads_the_pinned_tags) {
+  Bytes segment;
+  for (const LogRecord& record :
+       std::vector<LogRecord>{SegmentHeader{{5, 6}, 2, 40}, TermRecord{3},
+                              EntryRecord{{2, 40}, 39, {3, EntryKind::command, entry_data}}}) {
+    std::ranges::copy(encode_log_record(7, record, 0x1234, segment.size()), std::back_inserter(segment));
+  }
+  EXPECT_EQ(segment, parse_hex(tagged_segment_hex));
+  const LogStore store = load_files({{"log-000000000007", segment}, {"snapshot", parse_hex(snapshot_hex)}});
+  EXPECT_EQ(store.get_log().get_last_position(), (LogPosition{3, 41}));
+  EXPECT_TRUE(store.get_damaged_files().empty());
 }
 
 TEST_F(Storage, loads_the_pinned_format) {

@@ -5,6 +5,7 @@
 #include "protocol/feed_messages.h"
 #include "support/temporary_directory.h"
 #include "support/wait_until.h"
+#include "world/state_hash.h"
 
 namespace twinrender {
 namespace {
@@ -54,6 +55,27 @@ class TimelineArchiveTest : public testing::Test {
   std::optional<TimelineStore> store;
   std::optional<TimelineArchive> archive;
 };
+
+TEST_F(TimelineArchiveTest, block_inside_an_event_is_not_loaded_from_a_torn_file) {
+  const Duration now = get_unix_time();
+  SessionEvent event{1, 0, 5, {9, now, {}, Freeze{FreezeCause::feed, 6}, "north"}};
+  const Bytes block = encode_message(TimelineBlock{now, now, encode_message(event)});
+  Bytes imitation;
+  WireWriter{imitation}(block, hash_bytes(block));
+  event = {2, 0, 5, {1, now, {}, Freeze{FreezeCause::feed, 6}, {imitation.begin(), imitation.end()}}};
+  write_files(1);
+  restart_process();
+  ASSERT_TRUE(store->add_events(now, encode_message(event)));
+  archive.reset();
+  ASSERT_EQ(list_files().size(), 2);
+  const fs::path file = *list_files().rbegin();
+  for (std::uintmax_t size = fs::file_size(file); size > 0; --size) {
+    fs::resize_file(file, size);
+    restart_process();
+    wait_until([&] { return !list_sequences().empty(); });
+    ASSERT_THAT(list_sequences(), ElementsAre(1));
+  }
+}
 
 TEST_F(TimelineArchiveTest, lookup_has_the_events_of_earlier_processes_and_the_tail_does_not) {
   write_files(3);

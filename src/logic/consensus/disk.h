@@ -76,6 +76,8 @@ class Disk {
   [[nodiscard]] virtual Bytes read_file(const std::string& name) const = 0;
   /// Returns whether the file was written with has_origin_stamp and has been copied since. It blocks, like read_file().
   [[nodiscard]] virtual bool is_copied_file(const std::string& /*name*/) const { return false; }
+  /// Returns a number that no player or backend can predict.
+  [[nodiscard]] virtual std::uint64_t generate_secret() = 0;
   /// Moves all files into a new subdirectory, which list_files() omits. If that is interrupted, last_name remains
   /// unless all others have moved. It blocks, like read_file().
   virtual void archive_files(const std::string& subdirectory_name, const std::string& last_name) = 0;

@@ -126,7 +126,7 @@ void LogStore::load_snapshot() {
 
 std::optional<Bytes> LogStore::load_segment(SegmentNumber number) {
   Bytes file = disk_.read_file(format_segment_name(number));
-  const SegmentContents contents = decode_segment(number, file);
+  const SegmentContents contents = decode_segment(number, file, {segment_key_, log_.get_last_index()});
   Segment& segment = segments_.emplace_back(Segment{number});
   for (const LogRecord& record : contents.records) {
     if (const auto* entry_record = std::get_if<EntryRecord>(&record)) {
@@ -148,6 +148,7 @@ std::optional<Bytes> LogStore::load_segment(SegmentNumber number) {
   commit_index_after_gap_ = std::max(commit_index_after_gap_, contents.commit_index_after_gap);
   if (!contents.records.empty()) {
     last_readable_segment_number_ = number;
+    segment_key_ = contents.key;
   }
   if (!contents.has_invalid_record) {
     segment.used_size = contents.valid_size + append_padding_size;
@@ -299,6 +300,9 @@ void LogStore::start_segment(LogIndex last_index) {
   segments_.push_back({submitted_counter_.segment_number});
   ++segment_count_since_snapshot_;
   open_segment_size_ = 0;
+  if (segment_key_ == 0) {
+    segment_key_ = std::max<SegmentKey>(disk_.generate_secret(), 1);
+  }
   write_record(SegmentHeader{identity_, term_, last_index});
 }
 
@@ -314,7 +318,7 @@ std::uint64_t LogStore::append_record(const LogRecord& record) {
 }
 
 std::uint64_t LogStore::write_record(const LogRecord& record) {
-  Bytes data = encode_log_record(segments_.back().number, record);
+  Bytes data = encode_log_record(segments_.back().number, record, segment_key_, open_segment_size_);
   open_segment_size_ += data.size();
   ++submitted_counter_.record_count;
   const std::uint64_t sequence =

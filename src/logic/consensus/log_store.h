@@ -130,6 +130,8 @@ class LogStore {
   SegmentNumber identity_file_segment_number_ = 0;
 
   std::deque<Segment> segments_;
+  /// That of the last readable segment. The next one keeps it, so that its records can be verified without its header.
+  SegmentKey segment_key_ = 0;
   /// The size of the last segment, or 0 if it belongs to an earlier start and takes no more records.
   std::size_t open_segment_size_ = 0;
   std::size_t segment_count_since_snapshot_ = 0;

@@ -6,6 +6,10 @@
 namespace twinrender {
 
 using SegmentNumber = std::uint64_t;
+/// A random secret that never leaves its data directory. 0 in the segments of releases up to 0.6.0.
+using SegmentKey = std::uint64_t;
+/// Ends each record of a segment with a key, and proves that the log has written it at that offset.
+using RecordTag = std::uint64_t;
 
 inline constexpr const char* snapshot_file_name = "snapshot";
 inline constexpr const char* identity_file_name = "node-identity";
@@ -62,7 +66,14 @@ struct IncarnationFile {
   }
 };
 
+/// What the earlier segments tell about one whose header is invalid.
+struct SegmentPredecessor {
+  SegmentKey key = 0;
+  LogIndex last_index = 0;
+};
+
 struct SegmentContents {
+  SegmentKey key = 0;
   /// The valid records up to the first invalid one. They point into the file's bytes.
   std::vector<LogRecord> records;
   std::size_t valid_size = 0;  ///< Of those records.
@@ -76,7 +87,10 @@ struct SegmentContents {
 [[nodiscard]] std::string format_segment_name(SegmentNumber number);
 [[nodiscard]] std::optional<SegmentNumber> parse_segment_name(std::string_view name);
 
-[[nodiscard]] Bytes encode_log_record(SegmentNumber number, const LogRecord& record);
+[[nodiscard]] RecordTag compute_record_tag(SegmentKey key, SegmentNumber number, std::size_t offset, std::size_t size);
+/// offset is the record's in the segment. Without a key, the record has no tag.
+[[nodiscard]] Bytes encode_log_record(SegmentNumber number, const LogRecord& record, SegmentKey key = 0,
+                                      std::size_t offset = 0);
 [[nodiscard]] Bytes encode_snapshot(const SnapshotView& snapshot);
 [[nodiscard]] Bytes encode_identity_file(const IdentityFile& file);
 [[nodiscard]] Bytes encode_incarnation_file(const IncarnationFile& file);
@@ -97,8 +111,9 @@ class SnapshotFileBuilder {
   SnapshotView description_;  ///< Only what follows the state.
 };
 
-/// The decoders throw DiskError on a record that has a valid checksum and an unknown format version.
-[[nodiscard]] SegmentContents decode_segment(SegmentNumber number, ByteView file);
+/// The decoders throw DiskError if a file's first record has a valid checksum and an unknown format version.
+[[nodiscard]] SegmentContents decode_segment(SegmentNumber number, ByteView file,
+                                             const SegmentPredecessor& predecessor = {});
 [[nodiscard]] std::optional<SnapshotView> decode_snapshot(ByteView file);
 [[nodiscard]] std::optional<IdentityFile> decode_identity_file(ByteView file);
 [[nodiscard]] std::optional<IncarnationFile> decode_incarnation_file(ByteView file);

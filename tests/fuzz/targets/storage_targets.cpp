@@ -14,10 +14,14 @@ namespace {
 /// The target computes the checksums, which a fuzzer cannot guess.
 struct StoredFiles {
   std::vector<LogRecord> records;
+  SegmentKey key = 0;
   ByteView segment_tail;
+  std::vector<LogRecord> records_after_tail;
   std::variant<SnapshotView, ByteView> snapshot;  ///< The record or the raw file.
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.records, self.segment_tail, self.snapshot); }
+  static void visit_fields(auto& self, auto& visit) {
+    visit(self.records, self.key, self.segment_tail, self.records_after_tail, self.snapshot);
+  }
 };
 
 /// Parses entries and snapshots separately: a node trusts that those with a valid checksum fit each other.
@@ -61,10 +65,14 @@ bool run_storage_input(ByteView input) {
   }
   SimulatedDisk::Files files;
   Bytes& segment = files[format_segment_name(1)];
-  for (const LogRecord& record : stored->records) {
-    std::ranges::copy(encode_log_record(1, record), std::back_inserter(segment));
-  }
+  const auto append_records = [&](const std::vector<LogRecord>& records) {
+    for (const LogRecord& record : records) {
+      std::ranges::copy(encode_log_record(1, record, stored->key, segment.size()), std::back_inserter(segment));
+    }
+  };
+  append_records(stored->records);
   std::ranges::copy(stored->segment_tail, std::back_inserter(segment));
+  append_records(stored->records_after_tail);
   if (const auto* snapshot = std::get_if<SnapshotView>(&stored->snapshot)) {
     files[snapshot_file_name] = encode_snapshot(*snapshot);
   } else if (const ByteView file = std::get<ByteView>(stored->snapshot); !file.empty()) {
@@ -92,8 +100,14 @@ std::vector<Bytes> create_storage_seeds() {
   const SnapshotView snapshot{{2, 2}, {1, members}, state};
   const Bytes snapshot_file = encode_snapshot(snapshot);
   const Bytes tail = encode_log_record(1, TermRecord{3});
-  return {encode_message(StoredFiles{records, {}, snapshot}), encode_message(StoredFiles{records, tail, ByteView{}}),
-          encode_message(StoredFiles{{}, tail, ByteView(snapshot_file)})};
+  std::vector<LogRecord> tagged_records = records;
+  tagged_records.insert(tagged_records.begin(), SegmentHeader{{1, 7}});
+  const Bytes stale_record = encode_log_record(0, records.back());
+  return {encode_message(StoredFiles{records, 0, {}, {}, snapshot}),
+          encode_message(StoredFiles{records, 0, tail, {}, ByteView{}}),
+          encode_message(StoredFiles{{}, 0, tail, {}, ByteView(snapshot_file)}),
+          encode_message(StoredFiles{records, 0, stale_record, {records.back()}, snapshot}),
+          encode_message(StoredFiles{tagged_records, 5, stale_record, {records.back()}, snapshot})};
 }
 
 }  // namespace
