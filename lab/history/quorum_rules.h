@@ -29,7 +29,7 @@ struct GateReplies {
 [[nodiscard]] constexpr bool can_pass_rejoin_gate(std::size_t voter_count, const GateReplies& replies) {
   const std::size_t quorum_size = get_expected_quorum_size(voter_count);
   return replies.reachable_count == voter_count || replies.ready_count > voter_count - quorum_size ||
-         (voter_count >= 4 && replies.reachable_count + 1 == voter_count && replies.suspect_count + 1 < quorum_size);
+         (voter_count >= 5 && replies.reachable_count + 1 == voter_count && replies.suspect_count + 1 < quorum_size);
 }
 
 }  // namespace twinrender

@@ -128,11 +128,13 @@ void add_member_command(CLI::App& app) {
         ClusterAdmin(config).repeat_on_leader(
             [&](const AdminClient& client) { client.add_member(member); },
             [&](const LogicStatus& leader) {
-              return std::ranges::count(leader.members, member) > 0 && leader.consensus.is_membership_settled;
+              return std::ranges::count(leader.members, member) > 0 && leader.consensus.is_membership_settled &&
+                     (!member.is_voter || leader.consensus.outdated_voter_id == 0);
             },
             get_timeout(timeout),
-            fmt::format("node {} has not caught up, and may remain a learner; check that it runs at {}", member.id,
-                        member.address));
+            fmt::format("node {} has not caught up, and may remain a learner; check that it runs at {}, and that every "
+                        "voter runs and stores the log",
+                        member.id, member.address));
         fmt::print("node {} is a {}\n", member.id, member.is_voter ? "voter" : "learner");
       });
 

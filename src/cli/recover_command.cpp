@@ -41,9 +41,17 @@ void print_plan(const LogSelection& selection, const SurvivorReport& holder, con
   std::vector<NodeId> voter_ids;
   std::ranges::transform(get_voters(members), std::back_inserter(voter_ids), &Member::id);
   fmt::print("\nThe cluster would continue from the log of node {}, with voters {}.\n", selection.holder_id, voter_ids);
-  if (selection.loss_reasons.empty()) {
-    fmt::print("No acknowledged input is lost, unless at least {} of these voters returned to an old disk image.\n",
-               selection.tolerated_rollback_count + 1);
+  if (selection.loss_reasons.empty() && selection.tolerated_rollback_count == 0) {
+    fmt::print(
+        "The logs show no loss, but no spare survivor confirms that. Acknowledged inputs can be lost if any of voters "
+        "{} "
+        "returned to an old disk image or a memory snapshot, or ran twice. No log can reveal that.\n",
+        selection.intact_voter_ids);
+  } else if (selection.loss_reasons.empty()) {
+    fmt::print(
+        "No acknowledged input is lost, unless at least {} of voters {} returned to an old disk image or a memory "
+        "snapshot, or ran twice.\n",
+        selection.tolerated_rollback_count + 1, selection.intact_voter_ids);
   } else {
     fmt::print("ACKNOWLEDGED INPUTS MAY BE LOST, those after {} or on another branch:\n  {}\n",
                describe_log_end(holder), fmt::join(selection.loss_reasons, "\n  "));
@@ -77,7 +85,7 @@ void recover_cluster(const ClusterConfig& config, const RecoverOptions& options)
   if (const std::optional<std::string> error = find_membership_error(members)) {
     throw InputError(*error);
   }
-  const LogSelection selection = select_log(logs, options.holder_id);
+  const LogSelection selection = select_log(logs, options.holder_id, config.cluster_id);
   print_plan(selection, reports.at(selection.holder_id), members);
   const bool is_lossless = selection.loss_reasons.empty();
   if (!options.accepts_data_loss && !(options.is_confirmed && is_lossless)) {
@@ -115,7 +123,8 @@ void add_recover_command(CLI::App& app, CommandContext& /*context*/) {
                                        "Offer the directory of this stopped node to `recover` on another machine");
   CLI::Option* from =
       add_node_option("--from", options->holder_id, "Continue from this node's log instead of the best");
-  serve->excludes(from, command->add_flag("--confirm", options->is_confirmed, "Proceed if nothing can be lost"),
+  serve->excludes(from,
+                  command->add_flag("--confirm", options->is_confirmed, "Proceed if the logs show no possible loss"),
                   command->add_flag("--accept-data-loss", options->accepts_data_loss,
                                     "Proceed although acknowledged inputs may be lost"));
   set_config_callback(*command, [=](const ClusterConfig& config) {

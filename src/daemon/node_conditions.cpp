@@ -1,7 +1,7 @@
 #include "daemon/node_conditions.h"
 
 #include <fmt/chrono.h>
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "edge/admission/delivery_failure.h"
 #include "runtime/address_text.h"
@@ -26,6 +26,18 @@ std::string describe_awaited_voters(const LogicStatus& status) {
   if (status.diagnostics.needs_recovery && !status.replica.halt) {
     return "a quorum of the voters has empty data directories, so the remaining logs may lack acknowledged inputs. Put "
            "the directories back, or run `recover` to continue from the best remaining log";
+  }
+  if (const ClusterId successor_id = status.diagnostics.successor_id; successor_id != 0) {
+    return fmt::format(
+        "`recover` has replaced this node's cluster by cluster {}. Stop this node. It rejoins with that cluster_id, an "
+        "empty data directory and `member add`",
+        format_cluster_id(successor_id));
+  }
+  if (!status.diagnostics.later_log_holder_ids.empty() && !status.replica.halt) {
+    return fmt::format(
+        "most voters have copied data directories, which lack commits of nodes {}. Stop all logic nodes, and run "
+        "`recover` to continue from the later log, or with --from to continue from the copy",
+        status.diagnostics.later_log_holder_ids);
   }
   const std::vector<NodeId>& ids = status.diagnostics.awaited_voter_ids;
   // A halted node asks no voter, so starting one would change nothing.

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <asio/io_context.hpp>
+#include <asio/ip/udp.hpp>
 #include <asio/post.hpp>
 #include <future>
 
@@ -48,10 +49,26 @@ std::filesystem::path check_owner(std::filesystem::path directory) {
   return directory;
 }
 
+/// Returns whether a socket of this machine can bind the host of address_text.
+bool is_own_host(std::string_view address_text) {
+  asio::io_context io_context;
+  asio::ip::udp::socket socket(io_context);
+  try {
+    const asio::ip::udp::endpoint endpoint(asio::ip::make_address(format_host(resolve_address(address_text))), 0);
+    socket.open(endpoint.protocol());
+    socket.bind(endpoint);
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+  return true;
+}
+
 class LocalSurvivor final : public SurvivorHandle {
  public:
-  LocalSurvivor(const ClusterConfig& cluster, const LogicConfig& node)
+  /// defect is a SurvivorLog::defect that the files cannot show.
+  LocalSurvivor(const ClusterConfig& cluster, const LogicConfig& node, std::string defect = "")
       : cluster_name_(cluster.name),
+        defect_(std::move(defect)),
         directory_(check_owner(node.data_directory)),
         disk_(directory_,
               [this](DiskCompletion completion) {
@@ -63,7 +80,11 @@ class LocalSurvivor final : public SurvivorHandle {
         }) {}
 
   SurvivorReport read_report() override {
-    return {cluster_name_, survivor_.describe_log(), find_last_tick(survivor_.get_log())};
+    SurvivorReport report{cluster_name_, survivor_.describe_log(), find_last_tick(survivor_.get_log())};
+    if (!defect_.empty()) {
+      report.log.defect = defect_;
+    }
+    return report;
   }
   [[nodiscard]] std::string describe_location() const override { return directory_; }
   void fence_log(ClusterId successor_id) override { survivor_.fence_log(successor_id); }
@@ -73,6 +94,7 @@ class LocalSurvivor final : public SurvivorHandle {
 
  private:
   std::string cluster_name_;
+  std::string defect_;
   std::filesystem::path directory_;
   asio::io_context io_context_;
   asio::executor_work_guard<asio::io_context::executor_type> work_guard_{io_context_.get_executor()};
@@ -94,7 +116,7 @@ class RemoteSurvivor final : public SurvivorHandle {
                          [&](ByteView bytes) { std::ranges::copy(bytes, std::back_inserter(encoding)); });
     const std::optional<SurvivorReport> report = decode_message<SurvivorReport>(encoding);
     if (!report || report->log.node_id != node_.id || report->cluster_name != cluster_.name) {
-      throw InputError(fmt::format("admin_address={} does not serve node {} with cluster_name={:?}",
+      throw InputError(fmt::format("admin_address={} does not serve node {} with cluster_name={:?} and this release",
                                    node_.admin_address, node_.id, cluster_.name));
     }
     return *report;
@@ -121,7 +143,13 @@ std::unique_ptr<SurvivorHandle> open_survivor(const ClusterConfig& cluster, cons
     return survivor;
   } catch (const NodeUnavailableError& error) {
     if (std::filesystem::is_directory(node.data_directory)) {
-      return std::make_unique<LocalSurvivor>(cluster, node);
+      return std::make_unique<LocalSurvivor>(
+          cluster, node,
+          is_own_host(node.address)
+              ? ""
+              : fmt::format("may be left from a move, since address={} is not this machine's (run "
+                            "`recover --serve {}` on the node's machine)",
+                            node.address, node.id));
     }
     throw InputError(fmt::format(
         "node {0} is missing: {1}, and this machine has no {2}. Run `twinrender recover --serve {0}` on its machine, "

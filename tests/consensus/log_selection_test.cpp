@@ -95,6 +95,25 @@ TEST(LogSelection, needs_an_overlap_with_both_sides_of_a_membership_change) {
   EXPECT_THAT(select_log(logs).loss_reasons, ElementsAre(HasSubstr("voters [3, 4, 5, 6]")));
 }
 
+TEST(LogSelection, announces_a_loss_if_the_configuration_names_a_cluster_that_the_log_has_not_replaced) {
+  std::vector logs{make_log(1), make_log(2), make_log(3)};
+  EXPECT_THAT(select_log(logs, 0, 7).loss_reasons, IsEmpty());
+  EXPECT_THAT(select_log(logs, 0, 8).loss_reasons, ElementsAre(HasSubstr("cluster_id=0000000000000008")));
+  logs[0].replaced_ids = {8};
+  EXPECT_THAT(select_log(logs, 0, 8).loss_reasons, IsEmpty());
+}
+
+TEST(LogSelection, does_not_count_a_copy_that_was_fenced) {
+  std::vector logs{make_log(1), make_log(2), make_log(3)};
+  for (const std::size_t index : {1, 2}) {
+    logs[index].cluster_id = 6;
+    logs[index].successor_id = 7;
+  }
+  EXPECT_THAT(select_log(logs).loss_reasons, IsEmpty());
+  logs[2].defect = "is a copy";
+  EXPECT_THAT(select_log(logs).loss_reasons, ElementsAre(HasSubstr("voters [3, 4, 5, 6]")));
+}
+
 TEST(LogSelection, refuses_an_empty_or_absent_log) {
   const std::vector logs{make_log(1), SurvivorLog{.node_id = 2}};
   EXPECT_THROW(std::ignore = select_log(logs, 2), InputError);

@@ -182,6 +182,16 @@ TEST(GateRule, keeps_two_old_disks_from_confirming_each_other) {
   expect_rule_to_prevent_loss(SafetyRule::gate_ready_count, 6, commit_on_four_and_revert_two_disks);
 }
 
+TEST(GateRule, keeps_two_old_disks_of_four_voters_from_continuing_with_a_lagging_one) {
+  expect_rule_to_prevent_loss(SafetyRule::gate_ready_count, 4, [](RankedCluster& cluster) {
+    const std::array old_files{cluster.get_voter(1).disk.get_files(), cluster.get_voter(2).disk.get_files()};
+    cluster.run_with_ranks({0, 1, 2}, 1s);
+    cluster.restart_with_files(cluster.ids[1], old_files[0]);
+    cluster.restart_with_files(cluster.ids[2], old_files[1]);
+    cluster.run_with_ranks({1, 2, 3}, 3s);
+  });
+}
+
 TEST(GateRule, keeps_a_leader_from_counting_forgotten_acknowledgements) {
   expect_rule_to_prevent_loss(SafetyRule::gate_term, 6, [](RankedCluster& cluster) {
     const std::array old_files{cluster.get_voter(1).disk.get_files(), cluster.get_voter(2).disk.get_files()};
@@ -242,7 +252,7 @@ TEST_P(DeadVoters, leave_a_quorum_that_resumes_after_a_pause_or_a_restart_of_eac
   }
 }
 
-TEST_P(DeadVoters, may_be_one_after_a_power_loss) {
+TEST_P(DeadVoters, may_be_one_of_five_or_more_after_a_power_loss) {
   const std::vector<NodeId> ids = stop_voters(1);
   for (int round = 0; round < 20; ++round) {
     for (const NodeId id : ids) {
@@ -252,7 +262,15 @@ TEST_P(DeadVoters, may_be_one_after_a_power_loss) {
       cluster.run_for(Duration(cluster.random() % Duration(round * 50ms + 1ms).count()));
       cluster.start_node(id);
     }
+    if (GetParam() == 4) {
+      // The replies equal those of two old disks and a lagging voter, so the operator starts the dead one empty.
+      ASSERT_FALSE(cluster.wait_for_progress({ids.front()}, 3s));
+      ASSERT_THAT(cluster.get_node(ids.front()).consensus->get_awaited_voter_ids(),
+                  testing::ElementsAre(cluster.ids[0]));
+      cluster.restart_with_files(cluster.ids[0], {});
+    }
     ASSERT_TRUE(cluster.wait_for_progress(ids, 2s)) << "round=" << round << "\n" << cluster.describe_nodes();
+    cluster.stop_node(cluster.ids[0]);
   }
 }
 

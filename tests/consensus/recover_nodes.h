@@ -38,7 +38,8 @@ inline std::optional<LogSelection> recover_nodes(TestCluster& cluster, RecoverRe
     const auto seed = std::ranges::find(seeds, id, &Member::id);
     members.push_back(TestCluster::make_member(id, seed == seeds.end() || seed->is_voter));
   }
-  std::optional<LogSelection> selection = select_log(logs, request.holder_id);
+  std::optional<LogSelection> selection =
+      select_log(logs, request.holder_id, cluster.get_node(request.node_ids.front()).settings.cluster_id);
   const ClusterId cluster_id = cluster.random() | 1U;
   try {
     for (auto& [id, survivor] : survivors) {

@@ -138,6 +138,29 @@ TEST(Recover, fenced_survivors_do_not_complete_a_quorum_of_the_former_cluster) {
   }
 }
 
+TEST(Recover, absent_quorum_stops_once_it_reaches_the_new_cluster) {
+  for (const bool do_absent_voters_restart : {false, true}) {
+    TestCluster cluster({.voter_count = 6});
+    cluster.run_for(1s);
+    cluster.stop_node(1);
+    cluster.get_node(1).has_foreign_data = true;
+    ASSERT_THAT(recover_nodes(cluster, {{1}}).value().unfenced_voter_ids, ElementsAre(2, 3, 4, 5, 6));
+    do_absent_voters_restart ? cluster.restart_all_nodes() : cluster.start_node(1);
+    cluster.get_node(1).history_size_at_start = 0;
+    cluster.run_for(1100ms);
+    const std::size_t history_size = cluster.get_history_size();
+    cluster.isolate_node(1);
+    cluster.run_for(3s);
+    EXPECT_EQ(cluster.get_history_size(), history_size);
+    EXPECT_TRUE(cluster.is_caught_up(1));
+    for (NodeId id = 2; id <= 6; ++id) {
+      EXPECT_FALSE(cluster.is_caught_up(id));
+      EXPECT_EQ(cluster.get_node(id).consensus->get_diagnostics(cluster.get_time()).successor_id,
+                cluster.get_node(1).settings.cluster_id);
+    }
+  }
+}
+
 TEST(Recover, unfinished_copies_do_not_continue_without_the_holder) {
   TestCluster cluster({.voter_count = 4, .snapshot_interval_entry_count = 100'000, .entry_size = 10'000});
   cluster.run_for(3s);

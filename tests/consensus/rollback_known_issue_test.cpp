@@ -28,21 +28,15 @@ TEST(RollbackKnownIssue, young_memory_snapshot_of_one_of_three_voters_awaits_the
   EXPECT_KNOWN_FAILURE(EXPECT_EQ(cluster.get_leader_id(), 0));
 }
 
-/// The replies equal those after a power loss from which voter 3 does not return.
-TEST(RollbackKnownIssue, two_old_disks_of_four_voters_await_the_dead_holder) {
-  TestCluster cluster({.voter_count = 4});
+/// The image has the original's state and inputs, so it acts alike.
+TEST(RollbackKnownIssue, sole_voter_refuses_an_old_image_without_a_record_or_a_witness) {
+  TestCluster cluster({.voter_count = 1});
   cluster.run_for(2s);
-  const std::array old_files{cluster.get_node(1).disk.get_files(), cluster.get_node(2).disk.get_files()};
-  const std::size_t earlier_size = cluster.get_history_size();
-  cluster.connect_only({1, 2, 3});
-  cluster.run_for(1s);
-  ASSERT_GT(cluster.get_history_size(), earlier_size);
-  cluster.stop_node(3);
-  cluster.network = {};
-  cluster.restart_with_files(1, old_files[0]);
-  cluster.restart_with_files(2, old_files[1]);
+  const SimulatedDisk::Files old_files = cluster.get_node(1).disk.get_files();
+  cluster.run_for(5s);
+  cluster.restart_with_files(1, old_files);
   disable_history_checks(cluster);
-  cluster.run_for(3s);
+  cluster.run_for(1s);
   EXPECT_KNOWN_FAILURE(EXPECT_EQ(cluster.get_leader_id(), 0));
 }
 

@@ -21,12 +21,26 @@ class AvailabilityTest(ProcessFixture):
         self.get_sync_block_path(leader_id).unlink()
         self.wait_until_ready(leader_id)
 
-    def test_three_of_four_voters_restart_without_a_dead_one(self) -> None:
+    def test_five_of_six_voters_restart_without_a_dead_one(self) -> None:
+        self.start_cluster([1, 2, 3, 4, 5, 6])
+        players = self.start_players()
+        self.wait_for_service(players)
+        self.kill_processes(1, 2, 3, 4, 5, 6, "b")
+        self.start_ready_nodes(1, 2, 3, 4, 5)
+        self.wait_for_service(players)
+
+    def test_three_of_four_voters_restart_once_the_dead_one_starts_empty(self) -> None:
         self.start_cluster([1, 2, 3, 4])
         players = self.start_players()
         self.wait_for_service(players)
         self.kill_processes(1, 2, 3, 4, "b")
-        self.start_ready_nodes(1, 2, 3)
+        shutil.rmtree(self.get_data_directory(3))
+        for node_id in (1, 2, 4):
+            self.start_node(node_id)
+        wait_until(lambda: "waits for voter 3." in self.wait_for_condition(1, "awaiting_voters"))
+        self.assertFalse(self.is_ready(1))
+        self.start_node(3)
+        self.wait_until_ready(1, 2, 3, 4)
         self.wait_for_service(players)
 
     def test_a_wall_clock_step_beside_a_dead_voter_stops_nothing(self) -> None:

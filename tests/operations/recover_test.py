@@ -129,6 +129,41 @@ class RecoverTest(ProcessFixture):
         self.assertEqual(self.get_statistic(4, "session_count"), 0)
         self.wait_for_service(self.start_players())
 
+    def test_a_later_log_does_not_replace_a_cold_copy_without_the_command(self) -> None:
+        self.start_cluster([1, 2, 3, 4])
+        self.take_cold_copy(1, 2, 3, 4)
+        players = self.start_players()
+        self.wait_for_service(players)
+        self.kill_processes(players, 1, 2, 3, 4)
+        self.restore_cold_copy(1, 2, 3)
+        for node_id in (1, 2, 3, 4):
+            self.start_node(node_id)
+        for node_id in (1, 2, 3, 4):
+            wait_until(lambda: "lack commits of nodes [4]" in self.wait_for_condition(node_id, "awaiting_voters"))
+            self.assertFalse(self.is_ready(node_id))
+        self.kill_processes(1, 2, 3, 4)
+        self.recover_cluster("--from", 1, "--accept-data-loss")
+        self.start_ready_nodes(1, 2, 3, 4)
+        self.assertEqual(self.get_statistic(4, "session_count"), 0)
+
+    def test_the_verdict_promises_nothing_without_a_spare_survivor(self) -> None:
+        self.start_cluster([1, 2, 3, 4])
+        self.kill_processes(1, 2, 3, 4)
+        self.write_config([1, 2])
+        plan = self.run_command("recover", expected_statuses=(2,))
+        self.assertIn("can be lost if any of voters [1, 2] returned to an old disk image", plan)
+        self.assertNotIn("No acknowledged input is lost", plan)
+
+    def test_a_directory_that_a_moved_node_has_left_behind_is_not_intact(self) -> None:
+        self.start_cluster([1, 2, 3, 4])
+        self.kill_processes(1, 2, 3, 4)
+        self.write_config([1, 2])
+        # The address is reserved for documentation, and `recover` sends nothing to it.
+        self.config_path.write_text(self.config_path.read_text().replace(
+            f'\naddress = "{self.host}:{self.get_port(2)}"', '\naddress = "192.0.2.1:7002"'))
+        self.assertRegex(self.run_command("recover", "--confirm", expected_statuses=(2,)),
+                         r"(?s)node 2 at .*recover --serve 2.*MAY BE LOST")
+
     def test_a_learner_that_the_configuration_omits_does_not_undo_a_cold_copy(self) -> None:
         self.start_cluster([1])
         self.take_cold_copy(1)

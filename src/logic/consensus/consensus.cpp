@@ -144,7 +144,16 @@ class Consensus::Implementation {
     // Without an id, the reply would count as that of an empty member.
     if (const auto* request = std::get_if<PositionRequest>(&message.body);
         request != nullptr && context.store.get_identity().cluster_id != 0) {
-      context.channel.send_message(sender_id, make_position_reply(context, request->nonce));
+      PositionReply reply = make_position_reply(context, request->nonce);
+      reply.is_successor = std::ranges::count(context.store.get_incarnation().replaced_ids, message.cluster_id) > 0;
+      context.channel.send_message(sender_id, std::move(reply));
+    }
+    if (const auto* reply = std::get_if<PositionReply>(&message.body);
+        reply != nullptr && reply->is_successor && context.successor_id == 0 &&
+        find_member(context.log.get_latest_members(), sender_id) != nullptr) {
+      // The voters that `recover` could not fence may be a quorum, and must not continue a second history.
+      context.successor_id = message.cluster_id;
+      return_to_gate(now);
     }
     const auto is_in_senders_cluster = [&](NodeId id) {
       return foreign_peers.contains(id) && foreign_peers.at(id).cluster_id == message.cluster_id;
@@ -698,7 +707,8 @@ ConsensusStatus Consensus::get_status() const {
           .is_membership_settled = leader != nullptr && leader->is_membership_settled(),
           .is_clock_suspect = node.context.lost_time_detector.is_suspect(),
           .is_suspended = node.participant && !node.is_in_raft(),
-          .needs_edge_positions = !is_caught_up || node.resumption_check};
+          .needs_edge_positions = !is_caught_up || node.resumption_check,
+          .outdated_voter_id = leader != nullptr ? leader->find_outdated_voter() : 0};
 }
 
 ConsensusDiagnostics Consensus::get_diagnostics(TimePoint now) const {
@@ -715,7 +725,9 @@ ConsensusDiagnostics Consensus::get_diagnostics(TimePoint now) const {
           .foreign_peers = std::move(foreign_peers),
           .is_disk_blocked = node.context.disk_monitor.is_blocked(now),
           .forked_peer_ids = node.context.fork_detector.list_forked_peers(),
-          .needs_recovery = node.recovery.needs_recovery()};
+          .needs_recovery = node.recovery.needs_recovery(),
+          .later_log_holder_ids = node.recovery.list_later_log_holders(),
+          .successor_id = node.context.successor_id};
 }
 
 LogPosition Consensus::get_applied_position() const {

@@ -121,6 +121,9 @@ struct ConsensusStatus {
   /// The node accepts no entry until it has ruled out a return to a memory snapshot.
   bool is_suspended = false;
   bool needs_edge_positions = false;
+  /// Only on the leader of four voters: one that has not stored the latest membership, or 0. After a growth from three,
+  /// it may still complete a quorum of those.
+  NodeId outdated_voter_id = 0;
 };
 
 /// What let a node through the rejoin gate.
@@ -147,6 +150,10 @@ struct ConsensusDiagnostics {
   std::vector<NodeId> forked_peer_ids;
   /// The rejoin gate stays closed, because a quorum of the voters is empty and may have held commits that no other has.
   bool needs_recovery = false;
+  /// The rejoin gate stays closed, because most voters run on a cold copy, and these nodes hold later commits.
+  std::vector<NodeId> later_log_holder_ids;
+  /// If nonzero, the rejoin gate stays closed, because `recover` has replaced this node's cluster by that one.
+  ClusterId successor_id = 0;
 };
 
 /// One member of the Raft group, without I/O: the log, snapshots, the rejoin gate and membership changes.

@@ -33,13 +33,14 @@ struct ConsensusContext {
   }
 
   /// A rolled back leader can begin two different membership changes, whose new quorums need not overlap. So an
-  /// uncommitted change needs a quorum of the old voters too, unless it leaves a sole voter, which can ask no other.
+  /// uncommitted change needs a quorum of the old voters too. The rejoin gate and `recover` rely on that: a quorum of
+  /// every former membership has stored the change that ended it.
   [[nodiscard]] bool has_joint_quorum(const auto& is_counted) const {
     const Membership& latest = log.get_latest_members();
     const Membership& committed = log.get_membership_at(log.get_commit_index()).members;
     return has_quorum(latest, is_counted) &&
-           (&committed == &latest || committed.empty() || count_voters(latest) == 1 ||
-            !is_enabled(SafetyRule::joint_quorum) || has_quorum(committed, is_counted));
+           (&committed == &latest || committed.empty() || !is_enabled(SafetyRule::joint_quorum) ||
+            has_quorum(committed, is_counted));
   }
 
   /// Returns the voter that an uncommitted change adds or removes, or 0.
@@ -52,6 +53,12 @@ struct ConsensusContext {
       }
     }
     return 0;
+  }
+
+  /// Returns the voter that an uncommitted change removes, or 0.
+  [[nodiscard]] NodeId find_removed_voter() const {
+    const NodeId id = find_changing_voter();
+    return has_voter(log.get_latest_members(), id) ? 0 : id;
   }
 
   [[nodiscard]] PositionRequest make_position_request(Nonce nonce) const {
@@ -86,6 +93,8 @@ struct ConsensusContext {
   GenerationTable known_generations;
   /// Those of the last reply from a peer with a more up-to-date log.
   Membership reported_voters;
+  /// The cluster by which `recover` has replaced this node's, once a former member has reported it.
+  ClusterId successor_id = 0;
 };
 
 }  // namespace twinrender

@@ -34,6 +34,12 @@ const SurvivorLog* find_intact_log(Survivors survivors, const SurvivorLog& candi
   return log != survivors.end() && log->cluster_id == candidate.cluster_id && log->defect.empty() ? &*log : nullptr;
 }
 
+/// Returns the fewest of voters that have stored any commit which may follow log.
+std::size_t get_holder_count_min(const SurvivorLog& log, const Membership& voters) {
+  const bool is_legacy_log = log.find_hash(log.last_position.index) == 0 && log.founding_term == 0;
+  return (is_legacy_log ? get_legacy_quorum_size : get_quorum_size)(count_voters(voters));
+}
+
 /// Returns the first index after other's commit index whose entry candidate lacks, if both logs end in one term.
 std::optional<LogIndex> find_branch_index(const SurvivorLog& candidate, const SurvivorLog& other) {
   if (other.cluster_id != candidate.cluster_id || other.last_position.term != candidate.last_position.term) {
@@ -72,8 +78,9 @@ bool may_lack_commits(Survivors survivors, const SurvivorLog& candidate, const S
            (log->last_position.term == other.last_position.term && log->last_position.index >= *index &&
             !do_hashes_conflict(log->find_hash(*index), other.find_hash(*index)));
   };
-  return has_voter_quorum(other.committed_members, may_hold_branch) ||
-         has_voter_quorum(other.latest_members, may_hold_branch);
+  return std::ranges::any_of(std::array{&other.committed_members, &other.latest_members}, [&](const auto* members) {
+    return count_voters(*members, may_hold_branch) >= get_holder_count_min(other, *members);
+  });
 }
 
 std::vector<NodeId> list_node_ids(Survivors survivors, const auto& is_listed) {
@@ -124,7 +131,10 @@ std::vector<SurvivorLog> omit_replaced_logs(Survivors survivors) {
     const bool is_replaced = std::ranges::any_of(survivors, [&](const SurvivorLog& other) {
       return other.cluster_id == log.successor_id && other.defect.empty();
     });
-    logs.push_back(log.successor_id != 0 && is_replaced ? SurvivorLog{log.node_id, log.successor_id} : log);
+    // A defect remains, since the node may have run on another directory than this one.
+    logs.push_back(log.successor_id != 0 && is_replaced
+                       ? SurvivorLog{.node_id = log.node_id, .cluster_id = log.successor_id, .defect = log.defect}
+                       : log);
   }
   return logs;
 }
@@ -132,17 +142,17 @@ std::vector<SurvivorLog> omit_replaced_logs(Survivors survivors) {
 /// Every quorum includes an intact survivor unless the other voters are a quorum themselves.
 void check_quorum_overlap(Survivors survivors, const SurvivorLog& holder, LogSelection& selection) {
   std::set<NodeId> unknown_ids;
+  std::set<NodeId> intact_ids;
   std::size_t overlap = member_count_max;
   for (const Membership& voters : {get_voters(holder.committed_members), get_voters(holder.latest_members)}) {
     const auto is_unknown = [&](NodeId id) { return find_intact_log(survivors, holder, id) == nullptr; };
-    const std::size_t quorum_size = get_quorum_size(voters.size());
+    const std::size_t quorum_size = get_holder_count_min(holder, voters);
     overlap = std::min(overlap, quorum_size - std::min(quorum_size, count_voters(voters, is_unknown)));
     for (const Member& voter : voters) {
-      if (is_unknown(voter.id)) {
-        unknown_ids.insert(voter.id);
-      }
+      (is_unknown(voter.id) ? unknown_ids : intact_ids).insert(voter.id);
     }
   }
+  selection.intact_voter_ids.assign(intact_ids.begin(), intact_ids.end());
   std::ranges::copy_if(unknown_ids, std::back_inserter(selection.unfenced_voter_ids),
                        [&](NodeId id) { return std::ranges::count(survivors, id, &SurvivorLog::node_id) == 0; });
   if (overlap == 0) {
@@ -174,7 +184,9 @@ SurvivorLog describe_survivor_log(NodeId node_id, const LogStore& store) {
                        .leader_id = log.get_link(log.get_last_index()).leader_id,
                        .committed_members = log.get_membership_at(log.get_commit_index()).members,
                        .latest_members = log.get_latest_members(),
-                       .defect = find_defect(store)};
+                       .defect = find_defect(store),
+                       .founding_term = store.get_incarnation().founding_term,
+                       .replaced_ids = store.get_incarnation().replaced_ids};
   if (survivor.committed_members.empty()) {
     survivor.committed_members = survivor.latest_members;
   }
@@ -184,7 +196,7 @@ SurvivorLog describe_survivor_log(NodeId node_id, const LogStore& store) {
   return survivor;
 }
 
-LogSelection select_log(Survivors stored_logs, NodeId requested_holder_id) {
+LogSelection select_log(Survivors stored_logs, NodeId requested_holder_id, ClusterId configured_id) {
   const std::vector<SurvivorLog> survivors = omit_replaced_logs(stored_logs);
   const SurvivorLog& holder = find_holder(survivors, requested_holder_id);
   const Conflicts conflicts(survivors, holder);
@@ -200,6 +212,13 @@ LogSelection select_log(Survivors stored_logs, NodeId requested_holder_id) {
   if (!conflicts.possible_ids.empty()) {
     selection.loss_reasons.push_back(
         fmt::format("nodes {} hold other entries, which may have committed", conflicts.possible_ids));
+  }
+  // After an interrupted recovery, the configuration still names the cluster that the holder has replaced.
+  if (configured_id != 0 && configured_id != holder.cluster_id &&
+      std::ranges::count(holder.replaced_ids, configured_id) == 0) {
+    selection.loss_reasons.push_back(
+        fmt::format("the configuration has cluster_id={:016x}, and that cluster may have committed without this log",
+                    configured_id));
   }
   check_quorum_overlap(survivors, holder, selection);
   return selection;

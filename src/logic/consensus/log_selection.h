@@ -21,12 +21,16 @@ struct SurvivorLog {
   Membership latest_members;
   /// Why the log may lack entries that the node has acknowledged, such as "is a copy". Empty if no reason is known.
   std::string defect;
+  /// See IncarnationFile.
+  Term founding_term = 0;
+  std::vector<ClusterId> replaced_ids;
 
   /// Returns 0 for an index outside hashes.
   [[nodiscard]] EntryHash find_hash(LogIndex index) const;
   static void visit_fields(auto& self, auto& visit) {
     visit(self.node_id, self.cluster_id, self.successor_id, self.term, self.last_position, self.commit_index,
-          self.term_starts, self.hashes, self.leader_id, self.committed_members, self.latest_members, self.defect);
+          self.term_starts, self.hashes, self.leader_id, self.committed_members, self.latest_members, self.defect,
+          self.founding_term, self.replaced_ids);
   }
 };
 
@@ -38,6 +42,8 @@ struct LogSelection {
   /// been rolled back without a trace.
   std::vector<std::string> loss_reasons;
   std::size_t tolerated_rollback_count = 0;
+  /// The voters on whose logs that verdict rests.
+  std::vector<NodeId> intact_voter_ids;
   /// The voters of the holder's log that are no survivors.
   std::vector<NodeId> unfenced_voter_ids;
 };
@@ -45,8 +51,9 @@ struct LogSelection {
 [[nodiscard]] SurvivorLog describe_survivor_log(NodeId node_id, const LogStore& store);
 
 /// Selects the log of requested_holder_id, or the best one if that is 0. Logs that diverge within their last term are
-/// ranked by which branch may have committed, and not by length.
+/// ranked by which branch may have committed, and not by length. configured_id is the configuration's cluster_id, or 0.
 /// Throws InputError if there is no such log, or if no log is requested and they belong to different histories.
-[[nodiscard]] LogSelection select_log(std::span<const SurvivorLog> survivors, NodeId requested_holder_id = 0);
+[[nodiscard]] LogSelection select_log(std::span<const SurvivorLog> survivors, NodeId requested_holder_id = 0,
+                                      ClusterId configured_id = 0);
 
 }  // namespace twinrender

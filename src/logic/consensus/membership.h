@@ -31,6 +31,11 @@ inline constexpr std::size_t rollback_tolerant_voter_count_min = 4;
 [[nodiscard]] bool has_voter_quorum(const Membership& members, const auto& is_counted) {
   return count_voters(members, is_counted) >= get_quorum_size(count_voters(members));
 }
+/// Returns the fewest of voter_count voters that stored a commit of a release before 0.6.0, whose entries have no hash.
+/// It needed a majority, and for a membership change only that of the new voters.
+[[nodiscard]] constexpr std::size_t get_legacy_quorum_size(std::size_t voter_count) {
+  return (voter_count + 1) / 2;
+}
 /// Inserts member in order of id, or replaces the member that has its id.
 void put_member(Membership& members, const Member& member);
 /// Returns the reason why members cannot form a cluster, if there is one.

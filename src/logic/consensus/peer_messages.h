@@ -150,13 +150,20 @@ struct PositionReply {
   bool is_founding_log = false;
   /// The sender will never acknowledge an entry in an earlier term. 0 while it stores a term.
   Term stored_term = 0;
+  /// The sender started on a copy of a data directory.
+  bool is_copy = false;
+  /// `recover` has made the sender's cluster from the log of the requester's.
+  bool is_successor = false;
+  /// The sender started empty, and has not finished copying the log.
+  bool is_log_incomplete = false;
 
   /// The most up-to-date log has the highest rank.
   [[nodiscard]] std::pair<LogPosition, LogIndex> get_rank() const { return {last_position, commit_index}; }
   static void visit_fields(auto& self, auto& visit) {
     visit(self.nonce, self.last_position, self.commit_index, self.members, self.has_recovered, self.is_leader,
           self.start_id, self.is_ready, self.known_generations, self.request_time, self.commits, self.is_forked,
-          self.write_latency, self.is_log_suspect, self.changing_voter_id, self.is_founding_log, self.stored_term);
+          self.write_latency, self.is_log_suspect, self.changing_voter_id, self.is_founding_log, self.stored_term,
+          self.is_copy, self.is_successor, self.is_log_incomplete);
   }
 };
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "logic/consensus/membership.h"
 #include "protocol/errors.h"
 #include "protocol/wire.h"
 
@@ -170,7 +171,17 @@ void RaftCore::receive_message(TimePoint now, NodeId sender_id, Term term, const
                           .last_log_term = request.last_position.term,
                           .disrupt_leader = true,
                           .pre_vote = request.is_pre_vote};
+  const MemoryLog& log = store_.get_log();
+  const Membership& committed_members = log.get_membership_at(log.get_commit_index()).members;
+  if (has_voter(log.get_latest_members(), raft_->id) || !has_voter(committed_members, raft_->id)) {
+    receive(now, sender_id, message);
+    return;
+  }
+  // The library grants no vote once the log holds this node's removal, but the node counts until that commits.
+  raft_configuration latest = std::exchange(raft_->configuration, make_configuration(committed_members));
   receive(now, sender_id, message);
+  std::swap(raft_->configuration, latest);
+  raft_configuration_close(&latest);
 }
 
 void RaftCore::receive_message(TimePoint now, NodeId sender_id, Term term, const VoteReply& reply) {

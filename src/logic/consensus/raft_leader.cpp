@@ -46,6 +46,10 @@ RaftLeader::RaftLeader(TimePoint now, ConsensusContext& context, RaftCore& core)
 }
 
 void RaftLeader::handle_reply(TimePoint now, NodeId sender_id, Term term, AppendReply reply) {
+  if (term == context_.store.get_term() && sender_id == context_.find_removed_voter()) {
+    handle_removed_voter_reply(now, sender_id, reply);
+    return;
+  }
   if (term == context_.store.get_term() && find_member(context_.log.get_latest_members(), sender_id) != nullptr) {
     reply_times_[sender_id] = now;
     can_peer_vote_[sender_id] = reply.can_vote;
@@ -62,10 +66,7 @@ void RaftLeader::handle_reply(TimePoint now, NodeId sender_id, Term term, Append
       send_entries(now, sender_id, {index, index, true});
       return;
     }
-    if (reply.rejected_index == 0 && context_.is_enabled(SafetyRule::reply_hash) &&
-        (reply.last_index > context_.log.get_last_index() ||
-         do_hashes_conflict(context_.log.find_hash(reply.last_index), reply.last_hash))) {
-      // The peer has entries that this node has forgotten, so it was rolled back or cloned.
+    if (reveals_rollback(reply)) {
       step_down(now);
       return;
     }
@@ -77,16 +78,35 @@ void RaftLeader::handle_reply(TimePoint now, NodeId sender_id, Term term, Append
   }
 }
 
+void RaftLeader::handle_removed_voter_reply(TimePoint now, NodeId sender_id, const AppendReply& reply) {
+  reply_times_[sender_id] = now;
+  if (reveals_rollback(reply)) {
+    step_down(now);
+  } else if (reply.rejected_index == 0) {
+    removed_voter_stored_index_ = std::max(removed_voter_stored_index_, reply.last_index);
+  }
+}
+
+bool RaftLeader::reveals_rollback(const AppendReply& reply) const {
+  return reply.rejected_index == 0 && context_.is_enabled(SafetyRule::reply_hash) &&
+         (reply.last_index > context_.log.get_last_index() ||
+          do_hashes_conflict(context_.log.find_hash(reply.last_index), reply.last_hash));
+}
+
 void RaftLeader::handle_timeout(TimePoint now) {
   if (now >= get_deadline()) {
     heartbeat_time_ = now + heartbeat_interval;
     quorum_check_time_ = now + RaftCore::quorum_timeout;
     core_.send_heartbeats(now);
+    if (const NodeId id = context_.find_removed_voter(); id != 0 && core_.get_role() == RaftCore::Role::leader) {
+      send_to_removed_voter(id, 0);
+    }
     const auto has_replied = [this](NodeId id) {
       return id == context_.settings.node_id ||
              (reply_times_.contains(id) && reply_times_.at(id) >= quorum_contact_time_);
     };
-    if (has_commit_quorum(has_replied)) {
+    // A sole voter that stepped down would lead again at once.
+    if (context_.has_joint_quorum(has_replied) || count_voters(context_.log.get_latest_members()) == 1) {
       quorum_contact_time_ = now;
     }
     if (now > quorum_contact_time_ + reply_timeout && core_.get_role() == RaftCore::Role::leader) {
@@ -139,23 +159,61 @@ void RaftLeader::advance_commit_index() {
   const MemoryLog& log = context_.log;
   // A quorum commits only an entry of the current term.
   for (LogIndex index = std::max(first_index_, log.get_commit_index() + 1);
-       index <= log.get_last_index() && has_commit_quorum([&](NodeId id) { return get_stored_index(id) >= index; });
+       index <= log.get_last_index() &&
+       context_.has_joint_quorum([&](NodeId id) { return get_stored_index(id) >= index; });
        ++index) {
     context_.store.advance_commit_index(index);
   }
 }
 
-/// A removed voter gets no more entries, so a death among the others can block its removal. The next leader then needs
-/// no quorum of the old voters: they have elected it, with the removed one's vote, which rules out any other change.
-bool RaftLeader::has_commit_quorum(absl::FunctionRef<bool(NodeId)> is_counted) const {
-  const IndexedMembership& latest = context_.log.get_membership_at(context_.log.get_last_index());
-  return latest.index < first_index_ && !has_voter(latest.members, context_.find_changing_voter())
-             ? context_.has_quorum(latest.members, is_counted)
-             : context_.has_joint_quorum(is_counted);
+void RaftLeader::replicate_removal() {
+  const MemoryLog& log = context_.log;
+  const NodeId removed_id = context_.find_removed_voter();
+  if (removed_id == 0) {
+    return;
+  }
+  const LogIndex index_min =
+      std::max({first_index_, log.get_membership_at(log.get_last_index()).index, removed_voter_sent_index_ + 1});
+  for (LogIndex index = log.get_last_index(); index >= index_min; --index) {
+    if (context_.has_quorum(log.get_latest_members(), [&](NodeId id) { return get_stored_index(id) >= index; })) {
+      send_to_removed_voter(removed_id, index);
+      return;
+    }
+  }
+}
+
+void RaftLeader::send_to_removed_voter(NodeId id, LogIndex last_index) {
+  const MemoryLog& log = context_.log;
+  LogIndex previous_index = std::max(removed_voter_sent_index_, log.get_commit_index());
+  removed_voter_sent_index_ = std::max(removed_voter_sent_index_, last_index);
+  do {
+    AppendRequest request{log.get_batch(previous_index, last_index), log.get_commit_index()};
+    if (removed_voter_sent_index_ != 0) {
+      // A receiver that has missed a request copies the log.
+      request.copy_target = log.get_position(removed_voter_sent_index_);
+    }
+    previous_index += request.batch.entries.size();
+    context_.channel.send_message(id, std::move(request));
+  } while (previous_index < last_index);
 }
 
 LogIndex RaftLeader::get_stored_index(NodeId id) const {
-  return id == context_.settings.node_id ? context_.store.get_durable_index() : core_.get_match_index(id);
+  if (id == context_.settings.node_id) {
+    return context_.store.get_durable_index();
+  }
+  return find_member(context_.log.get_latest_members(), id) == nullptr ? removed_voter_stored_index_
+                                                                       : core_.get_match_index(id);
+}
+
+NodeId RaftLeader::find_outdated_voter() const {
+  const IndexedMembership& latest = context_.log.get_membership_at(context_.log.get_last_index());
+  if (count_voters(latest.members) != rollback_tolerant_voter_count_min) {
+    return 0;
+  }
+  const auto voter = std::ranges::find_if(latest.members, [&](const Member& member) {
+    return member.is_voter && get_stored_index(member.id) < latest.index;
+  });
+  return voter == latest.members.end() ? 0 : voter->id;
 }
 
 void RaftLeader::send_commit_notices() {
@@ -166,6 +224,8 @@ void RaftLeader::send_commit_notices() {
   announced_commit_index_ = log.get_commit_index();
   if (const LogIndex index = log.get_membership_at(announced_commit_index_).index; index != membership_index_) {
     membership_index_ = index;
+    std::erase_if(reply_times_,
+                  [&](const auto& reply) { return find_member(log.get_latest_members(), reply.first) == nullptr; });
     settling_index_ = log.get_last_index() + 1;
   }
   for (const Member& member : log.get_latest_members()) {
@@ -232,7 +292,7 @@ std::optional<std::string> RaftLeader::promote_member(TimePoint now, const Membe
                  : std::optional(fmt::format("voter {} does not reply; restart or remove it first", voter.id));
     }
   }
-  if (!is_responsive(now, member.id) ||
+  if (!is_responsive(now, member.id) || find_outdated_voter() != 0 ||
       core_.get_match_index(member.id) + promotion_lag_max < context_.log.get_commit_index()) {
     return std::nullopt;
   }
@@ -257,27 +317,26 @@ std::optional<std::string> RaftLeader::remove_member(TimePoint now, NodeId id) {
   if (std::optional<std::string> error = find_membership_error(members)) {
     return error;
   }
+  // A sole voter is no quorum of two, so it needs the removed voter.
+  const Membership& counted_members = count_voters(members) == 1 ? context_.log.get_latest_members() : members;
   // A voter with a blocked disk still answers heartbeats.
-  const std::size_t usable_count = count_voters(members, [&](NodeId voter_id) {
+  const std::size_t usable_count = count_voters(counted_members, [&](NodeId voter_id) {
     return is_responsive(now, voter_id) &&
            get_stored_index(voter_id) + removal_lag_max >= context_.log.get_commit_index();
   });
-  const std::size_t voter_count = count_voters(members);
-  const std::size_t required_count =
-      voter_count == 1 ? 1 : get_quorum_size(count_voters(context_.log.get_latest_members()));
+  const std::size_t required_count = get_quorum_size(count_voters(context_.log.get_latest_members()));
   if (usable_count < required_count) {
     return now < start_time_ + reply_timeout
                ? std::nullopt
                : std::optional(fmt::format("without member {}, only {} of {} voters reply and have stored the recent "
                                            "commits, which is no quorum: the removal needs {}",
-                                           id, usable_count, voter_count, required_count));
+                                           id, usable_count, count_voters(counted_members), required_count));
   }
   if (id == context_.settings.node_id) {
-    // A node whose log holds its own removal refuses all votes, and the others may need its vote to elect a leader.
+    // A node whose log holds its own removal cannot campaign, and its log may be the only one that could win.
     transfer_leadership(now);
     return std::nullopt;
   }
-  reply_times_.erase(id);
   can_peer_vote_.erase(id);
   sent_indexes_.erase(id);
   return submit_membership(now, members);
@@ -286,6 +345,7 @@ std::optional<std::string> RaftLeader::remove_member(TimePoint now, NodeId id) {
 std::optional<std::string> RaftLeader::submit_membership(TimePoint now, const Membership& members) {
   std::optional<std::string> error = find_membership_error(members);
   if (!error && !has_pending_membership()) {
+    removed_voter_sent_index_ = removed_voter_stored_index_ = 0;
     submit_entry(now, EntryKind::membership, encode_message(members));
   }
   return error;

@@ -23,6 +23,10 @@ class RaftLeader {
   void send_relay_requests();
   /// Commits the entries that a quorum has stored.
   void advance_commit_index();
+  /// Sends the voter that an uncommitted change removes the entries that a quorum of the remaining voters has stored.
+  /// It counts among the old voters, and the library sends it nothing. It gets no later entry, since it cannot
+  /// campaign.
+  void replicate_removal();
   /// Tells all peers the commit index if it has risen.
   void send_commit_notices();
   /// Transfers leadership if commits are slow and a follower could do better. Returns true if it has found one.
@@ -36,6 +40,8 @@ class RaftLeader {
   [[nodiscard]] LogIndex get_first_index() const { return first_index_; }
   /// See ConsensusStatus::is_membership_settled.
   [[nodiscard]] bool is_membership_settled() const;
+  /// See ConsensusStatus::outdated_voter_id.
+  [[nodiscard]] NodeId find_outdated_voter() const;
   bool submit_entry(TimePoint now, EntryKind kind, ByteView data);
   std::optional<std::string> add_member(TimePoint now, const Member& member);
   std::optional<std::string> remove_member(TimePoint now, NodeId id);
@@ -44,7 +50,11 @@ class RaftLeader {
 
  private:
   void step_down(TimePoint now) { core_.advance_term(now, context_.store.get_term() + 1); }
-  [[nodiscard]] bool has_commit_quorum(absl::FunctionRef<bool(NodeId)> is_counted) const;
+  void handle_removed_voter_reply(TimePoint now, NodeId sender_id, const AppendReply& reply);
+  /// Without new entries up to last_index, it is a heartbeat.
+  void send_to_removed_voter(NodeId id, LogIndex last_index);
+  /// Returns whether the sender has entries that this node has forgotten, so that it was rolled back or cloned.
+  [[nodiscard]] bool reveals_rollback(const AppendReply& reply) const;
   [[nodiscard]] LogIndex get_stored_index(NodeId id) const;
   [[nodiscard]] bool is_responsive(TimePoint now, NodeId id) const;
   [[nodiscard]] bool has_pending_membership() const;
@@ -69,6 +79,9 @@ class RaftLeader {
   SuccessorSearch successor_search_;
   RoundTripComparison round_trip_comparison_;
   std::vector<std::pair<NodeId, RelayRequest>> relay_requests_;
+  /// The last entries that the voter of an uncommitted removal has been sent and has stored.
+  LogIndex removed_voter_sent_index_ = 0;
+  LogIndex removed_voter_stored_index_ = 0;
   LogIndex first_index_ = 0;
   LogIndex announced_commit_index_;
   /// The committed membership's index, and the first entry that was appended after its commit. That entry's record

@@ -29,8 +29,8 @@ void skip_compacted_entries(EntryBatch& batch, LogPosition snapshot_position) {
 void add_request_to_removed_voter(const ConsensusContext& context, std::vector<RaftCore::Output>& outputs) {
   const auto request = std::ranges::find_if(
       outputs, [](const RaftCore::Output& output) { return std::holds_alternative<VoteRequest>(output.body); });
-  const NodeId voter_id = request == outputs.end() ? 0 : context.find_changing_voter();
-  if (voter_id != 0 && !has_voter(context.log.get_latest_members(), voter_id)) {
+  const NodeId voter_id = request == outputs.end() ? 0 : context.find_removed_voter();
+  if (voter_id != 0) {
     outputs.push_back({voter_id, request->term, request->body});
   }
 }
@@ -193,7 +193,11 @@ void RaftParticipant::handle_vote_request(TimePoint now, NodeId sender_id, Term 
     // The reply would leave together with this node's vote, and depose the winner.
     return;
   }
-  if (!is_voter() && request.last_position > context_.log.get_last_position()) {
+  if (context_.find_removed_voter() == context_.settings.node_id) {
+    if (!can_vote_) {
+      return;
+    }
+  } else if (!is_voter() && request.last_position > context_.log.get_last_position()) {
     // The candidate's log holds this node's promotion, and no leader may be left to send it.
     copy_source_ = {sender_id, request.last_position};
     return;
@@ -295,6 +299,7 @@ void RaftParticipant::flush_outputs(TimePoint now) {
   }
   if (leader_) {
     leader_->send_relay_requests();
+    leader_->replicate_removal();
     leader_->send_commit_notices();
     if (leader_->is_membership_settled()) {
       acknowledgements_.acknowledge_as_leader(confirmed_index_);

@@ -39,6 +39,9 @@ class Recovery {
   /// See PositionReply::is_ready.
   [[nodiscard]] bool is_ready() const;
   [[nodiscard]] bool needs_recovery() const { return gate_ && gate_->needs_recovery(); }
+  [[nodiscard]] std::vector<NodeId> list_later_log_holders() const {
+    return gate_ ? gate_->list_later_log_holders() : std::vector<NodeId>{};
+  }
 
  private:
   void start_first_gate(TimePoint now);

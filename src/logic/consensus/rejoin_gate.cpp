@@ -9,6 +9,9 @@
 namespace twinrender {
 namespace {
 
+/// The gate opens beside a silent voter only if it finds a holder of every commit despite this many old disks.
+constexpr std::size_t tolerated_old_disk_count = 2;
+
 bool are_forked(const CommitSummary& first, const CommitSummary& second) {
   return detect_fork(first.commit_index, first.term_starts, second.commit_index, second.term_starts).value_or(false);
 }
@@ -31,6 +34,7 @@ PositionReply make_position_reply(const ConsensusContext& context, Nonce nonce) 
   reply.changing_voter_id = context.find_changing_voter();
   reply.stored_term = context.store.is_term_durable() ? context.store.get_term() : 0;
   reply.is_founding_log = log.get_last_hash() == 0;
+  reply.is_copy = context.store.is_copy();
   reply.known_generations = context.known_generations;
   reply.commits = context.fork_detector.summarize_commits();
   reply.write_latency = context.disk_monitor.get_write_latency();
@@ -140,9 +144,47 @@ bool RejoinGate::is_forked_peer(NodeId id, const CommitSummary& commits) const {
 
 bool RejoinGate::needs_recovery() const {
   const PositionReply& best = get_best_reply().second;
-  const auto is_empty = [this](NodeId id) { return replies_.contains(id) && replies_.at(id).last_position.index == 0; };
-  // IdentityResolver refuses an empty sole voter.
-  return !best.is_founding_log && count_voters(best.members) > 1 && has_voter_quorum(best.members, is_empty);
+  const auto is_empty = [this](NodeId id) {
+    return replies_.contains(id) && (replies_.at(id).last_position.index == 0 || replies_.at(id).is_log_incomplete);
+  };
+  // A bootstrap, a recovery and a migration may start with empty voters. IdentityResolver refuses an empty sole voter.
+  const bool is_migrated = !context_.store.get_identity().migrated_fingerprints.empty() &&
+                           (best.commits.term_starts.empty() || best.commits.term_starts.back().tag == 0);
+  if (count_voters(best.members) <= 1 ||
+      (best.is_founding_log && (!is_legacy_log() || best.last_position.term <= bootstrap_term || is_migrated))) {
+    return false;
+  }
+  return std::ranges::any_of(list_voter_sets(), [&](const Membership& voters) {
+    return is_legacy_log() ? has_voter_majority(voters, is_empty) : has_voter_quorum(voters, is_empty);
+  });
+}
+
+std::vector<NodeId> RejoinGate::list_later_log_holders() const {
+  const PositionReply* best_copy = nullptr;
+  for (const auto& [id, reply] : replies_) {
+    if (reply.is_copy && (best_copy == nullptr || reply.get_rank() > best_copy->get_rank())) {
+      best_copy = &reply;
+    }
+  }
+  // A cluster that commits without the copies cannot be returned to them by waiting.
+  if (best_copy == nullptr || has_new_commit_) {
+    return {};
+  }
+  const auto is_copy = [this](NodeId id) { return replies_.contains(id) && replies_.at(id).is_copy; };
+  const auto may_have_log = [this](NodeId id) {
+    return !replies_.contains(id) || replies_.at(id).last_position.index != 0;
+  };
+  std::vector<NodeId> ids;
+  // Directories that were merely moved hold every commit if they are a majority. An election follows every cold copy.
+  if (2 * count_voters(best_copy->members, is_copy) > count_voters(best_copy->members, may_have_log)) {
+    for (const auto& [id, reply] : replies_) {
+      if (reply.commit_index > best_copy->last_position.index &&
+          reply.last_position.term > best_copy->last_position.term) {
+        ids.push_back(id);
+      }
+    }
+  }
+  return ids;
 }
 
 std::optional<RejoinGate::Result> RejoinGate::try_pass(TimePoint now) {
@@ -164,7 +206,8 @@ std::optional<RejoinGate::Result> RejoinGate::try_pass(TimePoint now) {
                                 : now < start_time_ + optional_reply_timeout && replies_.size() < seed_members_.size();
   const bool is_open =
       has_found_log() ? result.passage != GatePassage::waiting : result.permits_voting() && can_bootstrap();
-  if (!is_open || (result.is_sole_voter && awaits_peers) || !list_awaited_seeds().empty() || needs_recovery()) {
+  if (!is_open || (result.is_sole_voter && awaits_peers) || !list_awaited_seeds().empty() || needs_recovery() ||
+      !list_later_log_holders().empty() || context_.successor_id != 0) {
     return std::nullopt;
   }
   if (result.permits_voting()) {
@@ -218,6 +261,10 @@ std::array<Membership, 2> RejoinGate::list_voter_sets() const {
   return sets;
 }
 
+bool RejoinGate::is_legacy_log() const {
+  return get_best_reply().second.is_founding_log && context_.store.get_incarnation().founding_term == 0;
+}
+
 bool RejoinGate::has_stored_fence_term(NodeId id) const {
   return id == context_.settings.node_id || (replies_.contains(id) && replies_.at(id).stored_term >= fence_term_);
 }
@@ -238,9 +285,9 @@ bool RejoinGate::have_enough_replied(const Membership& voters) const {
   }
   const std::size_t silent_count = count_voters(voters, is_silent);
   const auto may_lack_commits = [&](NodeId id) { return is_silent(id) || replies_.at(id).is_log_suspect; };
-  // Two of three voters could be an old disk and a lagging one.
-  return silent_count == 0 || (silent_count == 1 && voters.size() >= rollback_tolerant_voter_count_min &&
-                               !has_voter_quorum(voters, may_lack_commits));
+  const std::size_t quorum_size = (is_legacy_log() ? get_legacy_quorum_size : get_quorum_size)(voters.size());
+  return silent_count == 0 || (silent_count == 1 && quorum_size > silent_count + tolerated_old_disk_count &&
+                               count_voters(voters, may_lack_commits) < quorum_size);
 }
 
 std::optional<Duration> RejoinGate::find_quorum_delay() const {

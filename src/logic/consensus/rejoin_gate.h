@@ -11,10 +11,11 @@ namespace twinrender {
 /// - A leader has committed an entry that it appended after this gate began. That leader holds every acknowledged entry
 ///   that can still commit. A candidate with a forgotten vote of this node asked for it before the new entry existed,
 ///   so the quorum that stored the entry rejects that candidate.
-/// - Of four or more voters, every quorum includes a ready one that has replied, or all but one have replied. A quorum
-///   had stored the term before each forgotten vote, so the node abstains up to the highest term plus one. In a second
-///   round, those voters store that term before they reply. No leader can then complete a quorum with a forgotten
-///   acknowledgement of this node.
+/// - Of four or more voters, every quorum includes a ready one that has replied, or all but one have replied and
+/// include
+///   three of every quorum, of which two may have old disks. A quorum had stored the term before each forgotten vote,
+///   so the node abstains up to the highest term plus one. In a second round, those voters store that term before they
+///   reply. No leader can then complete a quorum with a forgotten acknowledgement of this node.
 ///
 /// Voters can lose and regain their data in turn, so replies from different times can all lack an entry that always
 /// existed. If another voter is recovering, only a round of requests that began after all had started therefore counts.
@@ -60,6 +61,8 @@ class RejoinGate {
   [[nodiscard]] std::vector<NodeId> get_awaited_voter_ids() const;
   /// See ConsensusDiagnostics::needs_recovery.
   [[nodiscard]] bool needs_recovery() const;
+  /// See ConsensusDiagnostics::later_log_holder_ids.
+  [[nodiscard]] std::vector<NodeId> list_later_log_holders() const;
   [[nodiscard]] bool has_announced_generation() const { return announced_generation_.number != 0; }
   [[nodiscard]] bool has_found_log() const { return get_best_reply().second.last_position.index != 0; }
 
@@ -69,6 +72,8 @@ class RejoinGate {
   [[nodiscard]] GatePassage choose_passage(TimePoint now);
   /// Returns the voters of the best log, before and after its uncommitted change. Each count must hold in both.
   [[nodiscard]] std::array<Membership, 2> list_voter_sets() const;
+  /// Returns whether a release before 0.6.0 may have committed entries after the best log.
+  [[nodiscard]] bool is_legacy_log() const;
   [[nodiscard]] bool has_stored_fence_term(NodeId id) const;
   [[nodiscard]] bool are_enough_ready(const Membership& voters) const;
   [[nodiscard]] bool have_enough_replied(const Membership& voters) const;
