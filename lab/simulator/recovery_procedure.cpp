@@ -26,7 +26,7 @@ LogSelection recover_cluster(SimulatedCluster& cluster, std::span<SimulatedLogic
   LogSelection selection = select_log(logs);
   const ClusterId cluster_id = context.random() | 1U;
   for (auto& [id, directory] : directories) {
-    directory.fence_log(cluster_id);
+    directory.fence_log({cluster_id, selection.holder_id});
   }
   directories.at(selection.holder_id).found_incarnation(selection.founding_term, cluster.get_members());
   cluster.record_recovery(cluster_id, selection.founding_term, selection.holder_id);

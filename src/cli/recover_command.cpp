@@ -96,7 +96,7 @@ void recover_cluster(const ClusterConfig& config, const RecoverOptions& options)
   const ClusterId cluster_id = std::max<ClusterId>(SystemRandom().draw<ClusterId>(), 1);
   try {
     for (const auto& [id, survivor] : survivors) {
-      survivor->fence_log(cluster_id);
+      survivor->fence_log({cluster_id, selection.holder_id});
     }
     survivors.at(selection.holder_id)->found_incarnation(selection.founding_term, members);
   } catch (const std::runtime_error& error) {

@@ -87,7 +87,7 @@ class LocalSurvivor final : public SurvivorHandle {
     return report;
   }
   [[nodiscard]] std::string describe_location() const override { return directory_; }
-  void fence_log(ClusterId successor_id) override { survivor_.fence_log(successor_id); }
+  void fence_log(const Fence& fence) override { survivor_.fence_log(fence); }
   void found_incarnation(Term founding_term, const Membership& members) override {
     survivor_.found_incarnation(founding_term, members);
   }
@@ -122,7 +122,9 @@ class RemoteSurvivor final : public SurvivorHandle {
     return *report;
   }
   [[nodiscard]] std::string describe_location() const override { return node_.admin_address; }
-  void fence_log(ClusterId successor_id) override { client_.send_command(fence_path, {{"cluster_id", successor_id}}); }
+  void fence_log(const Fence& fence) override {
+    client_.send_command(fence_path, {{"cluster_id", fence.successor_id}, {"founder_id", fence.founder_id}});
+  }
   void found_incarnation(Term founding_term, const Membership& members) override {
     client_.send_command(found_path, {{"term", founding_term}, {"members", members}});
   }
@@ -180,7 +182,7 @@ ClusterId serve_survivor(const ClusterConfig& cluster, const LogicConfig& node) 
       .get_status = refuse,
       .commands = {{fence_path, serialize([&](const json& body) {
                       successor_id = body.at("cluster_id");
-                      survivor.fence_log(successor_id);
+                      survivor.fence_log({successor_id, body.at("founder_id")});
                     })},
                    {found_path, serialize([&](const json& body) {
                       survivor.found_incarnation(body.at("term"), body.at("members"));

@@ -28,5 +28,46 @@ TEST(DiskLoss, of_a_quorum_stops_the_cluster_until_a_recovery_that_announces_the
   EXPECT_TRUE(cluster.run_until([&] { return cluster.get_leader_id() != 0; }, 3s));
 }
 
+/// Nodes 1 to 3 commit without node 4. Node 1 then loses its disk, and all stop once it has stored only the snapshot.
+class InterruptedCopy : public testing::Test {
+ protected:
+  InterruptedCopy() {
+    cluster.run_for(1s);
+    cluster.stop_node(4);
+    cluster.run_for(6s);
+    cluster.stop_node(1);
+    cluster.network.time_per_byte = 100ns;
+    cluster.restart_with_files(1, {});
+    EXPECT_TRUE(
+        cluster.run_until([&] { return cluster.get_node(1).disk.get_files().contains(snapshot_file_name); }, 3s));
+    EXPECT_FALSE(cluster.is_caught_up(1));
+    for (const NodeId id : {1, 2, 3}) {
+      cluster.stop_node(id);
+    }
+    cluster.network = {};
+  }
+
+  TestCluster cluster{{.voter_count = 4, .snapshot_interval_entry_count = 150, .entry_size = 10'000}};
+};
+
+TEST_F(InterruptedCopy, is_not_intact_in_a_recovery) {
+  EXPECT_EQ(recover_nodes(cluster, {{1, 4}}).value().loss_reasons.size(), 1);
+}
+
+TEST_F(InterruptedCopy, counts_as_empty_in_the_gate) {
+  cluster.restart_with_files(2, {});
+  cluster.restart_with_files(3, {});
+  cluster.start_node(1);
+  cluster.start_node(4);
+  cluster.run_for(3s);
+  EXPECT_TRUE(cluster.get_node(4).consensus->get_diagnostics(cluster.get_time()).needs_recovery);
+}
+
+TEST_F(InterruptedCopy, is_intact_once_it_has_finished) {
+  cluster.restart_all_nodes();
+  ASSERT_TRUE(cluster.wait_for_progress({1, 2, 3, 4}, 3s));
+  EXPECT_TRUE(recover_nodes(cluster, {{1, 4}}).value().loss_reasons.empty());
+}
+
 }  // namespace
 }  // namespace twinrender

@@ -107,11 +107,33 @@ TEST(LogSelection, does_not_count_a_copy_that_was_fenced) {
   std::vector logs{make_log(1), make_log(2), make_log(3)};
   for (const std::size_t index : {1, 2}) {
     logs[index].cluster_id = 6;
-    logs[index].successor_id = 7;
+    logs[index].fences = {{7, 1}};
   }
   EXPECT_THAT(select_log(logs).loss_reasons, IsEmpty());
   logs[2].defect = "is a copy";
   EXPECT_THAT(select_log(logs).loss_reasons, ElementsAre(HasSubstr("voters [3, 4, 5, 6]")));
+}
+
+TEST(LogSelection, announces_a_loss_if_the_log_that_an_earlier_recovery_chose_is_absent) {
+  std::vector logs{make_log(1), make_log(2), make_log(3)};
+  logs[1].fences = {{8, 3}};
+  EXPECT_THAT(select_log(logs).loss_reasons, IsEmpty());
+  logs[1].fences = {{9, 4}, {8, 3}};
+  EXPECT_THAT(select_log(logs).loss_reasons, ElementsAre(HasSubstr("fenced node 2 for cluster 0000000000000009")));
+}
+
+TEST(LogSelection, announces_a_loss_if_an_earlier_release_may_have_removed_a_survivor_without_a_trace) {
+  for (const NodeId voter_count : {2, 4, 5}) {
+    std::vector logs{make_log(1), make_log(2)};
+    logs.resize(voter_count == 2 ? 1 : 2);
+    for (SurvivorLog& log : logs) {
+      log.committed_members = log.latest_members = make_voters(voter_count);
+    }
+    logs[0].term = voter_count == 2 ? 2 : 3;
+    EXPECT_THAT(select_log(logs).loss_reasons, IsEmpty());
+    logs[0].is_from_earlier_release = true;
+    EXPECT_THAT(select_log(logs).loss_reasons, ElementsAre(HasSubstr("may have committed more")));
+  }
 }
 
 TEST(LogSelection, refuses_an_empty_or_absent_log) {

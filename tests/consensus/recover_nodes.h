@@ -43,7 +43,7 @@ inline std::optional<LogSelection> recover_nodes(TestCluster& cluster, RecoverRe
   const ClusterId cluster_id = cluster.random() | 1U;
   try {
     for (auto& [id, survivor] : survivors) {
-      survivor.fence_log(cluster_id);
+      survivor.fence_log({cluster_id, selection->holder_id});
     }
     survivors.at(selection->holder_id).found_incarnation(selection->founding_term, members);
   } catch (const Interruption&) {

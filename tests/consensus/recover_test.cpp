@@ -128,6 +128,25 @@ TEST(Recover, can_be_repeated_after_a_power_loss_at_any_step) {
   }
 }
 
+TEST(Recover, can_be_repeated_after_two_power_losses_at_any_steps) {
+  // Each survivor's fence is one operation, and the holder needs fewer than eight more.
+  constexpr int operation_count_max = 12;
+  for (int first_index = 0; first_index < operation_count_max; ++first_index) {
+    for (int second_index = 0; second_index < operation_count_max; ++second_index) {
+      SCOPED_TRACE(testing::Message() << "first_index=" << first_index << " second_index=" << second_index);
+      TestCluster cluster({.voter_count = 4});
+      cluster.run_for(500ms);
+      const std::vector<NodeId> ids = cluster.get_node_ids();
+      for (const int index : {first_index, second_index}) {
+        std::ignore = recover_nodes(cluster, {.node_ids = ids, .interrupted_operation_index = index});
+      }
+      EXPECT_THAT(recover_nodes(cluster, {ids}).value().loss_reasons, IsEmpty());
+      start_nodes(cluster, ids);
+      ASSERT_TRUE(cluster.wait_for_progress(ids, 3s)) << cluster.describe_nodes();
+    }
+  }
+}
+
 TEST(Recover, fenced_survivors_do_not_complete_a_quorum_of_the_former_cluster) {
   TestCluster cluster({.voter_count = 6});
   const std::vector<NodeId> ids = lose_power(cluster, 4);

@@ -16,7 +16,7 @@ using Survivors = std::span<const SurvivorLog>;
 
 std::string find_defect(const LogStore& store) {
   const MemoryLog& log = store.get_log();
-  if (store.has_lost_entries() || !store.get_missing_files().empty()) {
+  if (store.has_lost_entries() || !store.get_missing_files().empty() || store.get_defect() == LogDefect::damaged) {
     return "is damaged";
   }
   if (log.get_last_index() == 0) {
@@ -24,6 +24,9 @@ std::string find_defect(const LogStore& store) {
   }
   if (log.get_last_position().term < store.get_incarnation().founding_term) {
     return "has not finished copying the recovered log";
+  }
+  if (store.get_defect() == LogDefect::empty) {
+    return "was empty, and has not finished copying the log";
   }
   return store.is_copy() ? "is a copy" : "";
 }
@@ -128,15 +131,43 @@ const SurvivorLog& find_holder(Survivors survivors, NodeId requested_id) {
 std::vector<SurvivorLog> omit_replaced_logs(Survivors survivors) {
   std::vector<SurvivorLog> logs;
   for (const SurvivorLog& log : survivors) {
-    const bool is_replaced = std::ranges::any_of(survivors, [&](const SurvivorLog& other) {
-      return other.cluster_id == log.successor_id && other.defect.empty();
-    });
-    // A defect remains, since the node may have run on another directory than this one.
-    logs.push_back(log.successor_id != 0 && is_replaced
-                       ? SurvivorLog{.node_id = log.node_id, .cluster_id = log.successor_id, .defect = log.defect}
-                       : log);
+    logs.push_back(log);
+    for (auto fence = log.fences.begin(); fence != log.fences.end(); ++fence) {
+      const auto is_continuation = [&](const SurvivorLog& other) {
+        return other.cluster_id == fence->successor_id && other.defect.empty();
+      };
+      if (std::ranges::any_of(survivors, is_continuation)) {
+        // A defect remains, since the node may have run on another directory than this one.
+        logs.back() = {.node_id = log.node_id,
+                       .cluster_id = fence->successor_id,
+                       .fences = {std::next(fence), log.fences.end()},
+                       .defect = log.defect};
+      }
+    }
   }
   return logs;
+}
+
+/// A recovery that has fenced a survivor was interrupted only if the log that it chose is still in the former cluster.
+void check_fences(Survivors survivors, const SurvivorLog& holder, LogSelection& selection) {
+  std::set<ClusterId> successor_ids;
+  for (const SurvivorLog& log : survivors) {
+    for (const Fence& fence : log.fences) {
+      if (log.cluster_id == holder.cluster_id && find_intact_log(survivors, holder, fence.founder_id) == nullptr &&
+          successor_ids.insert(fence.successor_id).second) {
+        selection.loss_reasons.push_back(
+            fmt::format("an earlier recovery fenced node {} for cluster {:016x}, which may have committed more",
+                        log.node_id, fence.successor_id));
+      }
+    }
+  }
+}
+
+/// Release 0.6.0 committed a removal with a quorum of the remaining voters if one remained, or if the removed voter had
+/// voted in a later term. The removed voter stored nothing else.
+bool may_be_removed_without_trace(const SurvivorLog& log, const SurvivorLog& holder, const Membership& voters) {
+  return log.is_from_earlier_release && has_voter(voters, log.node_id) &&
+         (voters.size() == 2 || (voters.size() > 2 && log.term > holder.last_position.term));
 }
 
 /// Every quorum includes an intact survivor unless the other voters are a quorum themselves.
@@ -146,7 +177,11 @@ void check_quorum_overlap(Survivors survivors, const SurvivorLog& holder, LogSel
   std::size_t overlap = member_count_max;
   for (const Membership& voters : {get_voters(holder.committed_members), get_voters(holder.latest_members)}) {
     const auto is_unknown = [&](NodeId id) { return find_intact_log(survivors, holder, id) == nullptr; };
-    const std::size_t quorum_size = get_holder_count_min(holder, voters);
+    std::size_t quorum_size = get_holder_count_min(holder, voters);
+    if (std::ranges::any_of(
+            survivors, [&](const SurvivorLog& log) { return may_be_removed_without_trace(log, holder, voters); })) {
+      quorum_size = std::min(quorum_size, get_quorum_size(voters.size() - 1));
+    }
     overlap = std::min(overlap, quorum_size - std::min(quorum_size, count_voters(voters, is_unknown)));
     for (const Member& voter : voters) {
       (is_unknown(voter.id) ? unknown_ids : intact_ids).insert(voter.id);
@@ -176,7 +211,7 @@ SurvivorLog describe_survivor_log(NodeId node_id, const LogStore& store) {
   const std::span<const TermStart> term_starts = log.get_term_starts(log.get_last_index());
   SurvivorLog survivor{.node_id = node_id,
                        .cluster_id = store.get_identity().cluster_id,
-                       .successor_id = store.get_incarnation().successor_id,
+                       .fences = store.get_incarnation().fences,
                        .term = store.get_term(),
                        .last_position = log.get_last_position(),
                        .commit_index = log.get_commit_index(),
@@ -186,7 +221,8 @@ SurvivorLog describe_survivor_log(NodeId node_id, const LogStore& store) {
                        .latest_members = log.get_latest_members(),
                        .defect = find_defect(store),
                        .founding_term = store.get_incarnation().founding_term,
-                       .replaced_ids = store.get_incarnation().replaced_ids};
+                       .replaced_ids = store.get_incarnation().replaced_ids,
+                       .is_from_earlier_release = store.is_from_earlier_release()};
   if (survivor.committed_members.empty()) {
     survivor.committed_members = survivor.latest_members;
   }
@@ -220,6 +256,7 @@ LogSelection select_log(Survivors stored_logs, NodeId requested_holder_id, Clust
         fmt::format("the configuration has cluster_id={:016x}, and that cluster may have committed without this log",
                     configured_id));
   }
+  check_fences(survivors, holder, selection);
   check_quorum_overlap(survivors, holder, selection);
   return selection;
 }

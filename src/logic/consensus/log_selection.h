@@ -9,7 +9,7 @@ namespace twinrender {
 struct SurvivorLog {
   NodeId node_id = 0;
   ClusterId cluster_id = 0;
-  ClusterId successor_id = 0;  ///< Nonzero if an earlier recovery has fenced the log.
+  std::vector<Fence> fences;  ///< Of the earlier recoveries, in their order.
   Term term = 0;
   LogPosition last_position;
   LogIndex commit_index = 0;
@@ -24,13 +24,14 @@ struct SurvivorLog {
   /// See IncarnationFile.
   Term founding_term = 0;
   std::vector<ClusterId> replaced_ids;
+  bool is_from_earlier_release = false;  ///< See LogStore.
 
   /// Returns 0 for an index outside hashes.
   [[nodiscard]] EntryHash find_hash(LogIndex index) const;
   static void visit_fields(auto& self, auto& visit) {
-    visit(self.node_id, self.cluster_id, self.successor_id, self.term, self.last_position, self.commit_index,
+    visit(self.fences, self.node_id, self.cluster_id, self.term, self.last_position, self.commit_index,
           self.term_starts, self.hashes, self.leader_id, self.committed_members, self.latest_members, self.defect,
-          self.founding_term, self.replaced_ids);
+          self.founding_term, self.replaced_ids, self.is_from_earlier_release);
   }
 };
 

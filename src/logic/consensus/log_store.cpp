@@ -49,6 +49,8 @@ LogStore::LogStore(Disk& disk) : disk_(disk) {
   durable_counter_ = submitted_counter_;
   has_lost_entries_ = has_lost_entries_ || commit_index_after_gap_ > log_.get_last_index();
   find_missing_files();
+  is_copy_ = is_copy_ || incarnation_.defect == LogDefect::copy;
+  defect_ = find_defect();
   if (identity_.cluster_id == 0) {
     compute_fingerprint();
   }
@@ -101,6 +103,16 @@ void LogStore::find_missing_files() {
   } else if (log_.get_last_index() < written_index_ && !is_written_entry_obsolete_) {
     missing_files_ = fmt::format("the snapshot or the log segment with entry {}", log_.get_last_index() + 1);
   }
+}
+
+LogDefect LogStore::find_defect() const {
+  if (log_.get_last_index() == 0 || incarnation_.defect == LogDefect::empty) {
+    return LogDefect::empty;
+  }
+  if (is_copy_) {
+    return LogDefect::copy;
+  }
+  return has_lost_entries_ || !missing_files_.empty() ? LogDefect::damaged : incarnation_.defect;
 }
 
 void LogStore::compute_fingerprint() {
@@ -186,9 +198,18 @@ void LogStore::set_identity(const NodeIdentity& identity) {
   identity_sequence_ = term_sequence_ = last_sequence_;
 }
 
-void LogStore::put_incarnation(const IncarnationFile& incarnation) {
-  incarnation_ = incarnation;
-  submit_operation(DiskQueue::log, ReplaceFile{incarnation_file_name, encode_incarnation_file(incarnation)});
+void LogStore::put_incarnation(IncarnationFile incarnation) {
+  incarnation_ = std::move(incarnation);
+  incarnation_.defect = defect_;
+  incarnation_sequence_ =
+      submit_operation(DiskQueue::log, ReplaceFile{incarnation_file_name, encode_incarnation_file(incarnation_)});
+}
+
+bool LogStore::try_persist_defect() {
+  if (incarnation_.defect != defect_) {
+    put_incarnation(incarnation_);
+  }
+  return get_completed_log_sequence() >= incarnation_sequence_;
 }
 
 void LogStore::discard_log() {
@@ -200,6 +221,7 @@ void LogStore::discard_log() {
   }
   encoded_snapshot_ = {};
   log_ = {};
+  defect_ = LogDefect::empty;
   term_ = durable_index_ = segment_count_since_snapshot_ = 0;
 }
 
@@ -295,6 +317,10 @@ void LogStore::shrink_loaded_segments() {
 
 /// Every segment starts with the identity and the term, so that removing earlier ones cannot lose them.
 void LogStore::start_segment(LogIndex last_index) {
+  if (defect_ != LogDefect::empty) {
+    // A new segment renews the identity file, which shows a copy or a missing segment. An empty log shows itself.
+    try_persist_defect();
+  }
   shrink_loaded_segments();
   submitted_counter_ = {std::max(submitted_counter_.segment_number, identity_file_segment_number_) + 1};
   segments_.push_back({submitted_counter_.segment_number});

@@ -39,6 +39,11 @@ class LogStore {
   /// Describes the files whose absence shortened the loaded log. Empty if none is known.
   [[nodiscard]] const std::string& get_missing_files() const { return missing_files_; }
 
+  /// Returns what this start or an earlier one has found, until clear_defect().
+  [[nodiscard]] LogDefect get_defect() const { return defect_; }
+  /// The last segment was written by release 0.6.0 or an earlier one.
+  [[nodiscard]] bool is_from_earlier_release() const { return segment_key_ == 0; }
+
   [[nodiscard]] LogPosition get_durable_position() const;
   [[nodiscard]] WriteCounter get_durable_counter() const { return durable_counter_; }
   [[nodiscard]] WriteCounter get_submitted_counter() const { return submitted_counter_; }
@@ -57,8 +62,14 @@ class LogStore {
 
   /// Only for a store without an identity. The term counts as durable only once the identity is.
   void set_identity(const NodeIdentity& identity);
-  /// It changes get_identity() only when the directory is loaded again.
-  void put_incarnation(const IncarnationFile& incarnation);
+  /// It changes get_identity() only when the directory is loaded again. get_defect() replaces incarnation.defect.
+  void put_incarnation(IncarnationFile incarnation);
+  /// Returns whether the next start is sure to know get_defect(), and otherwise writes it. The first write of a copied
+  /// or damaged directory does that too.
+  bool try_persist_defect();
+  /// Call it once the log is durable and holds every commit. It takes effect on disk with put_incarnation() or
+  /// try_persist_defect().
+  void clear_defect() { defect_ = LogDefect::none; }
   /// Removes the term, the log and the snapshot. Only before the first write.
   void discard_log();
   /// Has no effect if term is not higher than the current one.
@@ -96,6 +107,7 @@ class LogStore {
   void load_identity_file();
   void load_identity(const std::string& file_name, NodeIdentity identity);
   void find_missing_files();
+  [[nodiscard]] LogDefect find_defect() const;
   void compute_fingerprint();
   /// Returns the file's contents if it is damaged.
   std::optional<Bytes> load_segment(SegmentNumber number);
@@ -120,6 +132,7 @@ class LogStore {
   std::vector<ReplaceFile> damaged_copies_;
   bool has_lost_entries_ = false;
   bool is_copy_ = false;
+  LogDefect defect_ = LogDefect::none;
   LogIndex commit_index_after_gap_ = 0;
   SegmentNumber last_readable_segment_number_ = 0;
   std::string missing_files_;
@@ -141,6 +154,7 @@ class LogStore {
   std::array<std::uint64_t, disk_queue_count> submitted_sequences_{};
   std::array<std::uint64_t, disk_queue_count> completed_sequences_{};
   std::uint64_t identity_sequence_ = 0;
+  std::uint64_t incarnation_sequence_ = 0;
   std::uint64_t term_sequence_ = 0;
   std::uint64_t snapshot_sequence_ = 0;  ///< 0 if no snapshot is being written.
   std::deque<PendingEntry> pending_entries_;

@@ -140,7 +140,9 @@ bool Recovery::advance_phase(TimePoint now) {
   }
   if (gate_ && context_.store.is_identity_durable()) {
     if (const std::optional<RejoinGate::Result> result = gate_->try_pass(now);
-        result && (result->permits_voting() || now >= promotion_deadline_)) {
+        result && (result->permits_voting() || now >= promotion_deadline_) &&
+        // An interrupted copy must not look intact. That of a bootstrap's only entry is atomic.
+        (result->recovery_position.index <= 1 || context_.store.try_persist_defect())) {
       gate_.reset();
       adopt_gate_result(now, *result);
     }
@@ -172,6 +174,9 @@ bool Recovery::advance_phase(TimePoint now) {
     return false;
   }
   has_advanced_term_ = false;
+  // Every vote and acknowledgement awaits a later write.
+  store.clear_defect();
+  store.try_persist_defect();
   return true;
 }
 

@@ -18,10 +18,8 @@ bool are_forked(const CommitSummary& first, const CommitSummary& second) {
 
 /// A torn last write is no reason, since any power loss can leave one.
 bool is_log_suspect(const ConsensusContext& context) {
-  const LogStore& store = context.store;
   return context.lost_time_detector.is_suspect() || context.has_unchecked_pause ||
-         (!context.has_participated && (context.log.get_last_index() == 0 || store.is_copy() ||
-                                        store.has_lost_entries() || !store.get_missing_files().empty()));
+         context.store.get_defect() != LogDefect::none;
 }
 
 }  // namespace
@@ -35,6 +33,7 @@ PositionReply make_position_reply(const ConsensusContext& context, Nonce nonce) 
   reply.stored_term = context.store.is_term_durable() ? context.store.get_term() : 0;
   reply.is_founding_log = log.get_last_hash() == 0;
   reply.is_copy = context.store.is_copy();
+  reply.is_log_incomplete = context.store.get_defect() == LogDefect::empty;
   reply.known_generations = context.known_generations;
   reply.commits = context.fork_detector.summarize_commits();
   reply.write_latency = context.disk_monitor.get_write_latency();

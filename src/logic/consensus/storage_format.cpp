@@ -76,6 +76,13 @@ std::optional<Payload> decode_payload(ByteView input) {
   } else {
     reader(payload);
   }
+  if constexpr (std::is_same_v<Payload, IncarnationFile>) {
+    if (!reader.get_remainder().empty()) {
+      reader(payload.fences, payload.defect);
+    } else if (payload.successor_id != 0) {
+      payload.fences = {{payload.successor_id}};
+    }
+  }
   return reader.is_valid() ? std::optional(std::move(payload)) : std::nullopt;
 }
 
@@ -138,6 +145,7 @@ Bytes encode_identity_file(const IdentityFile& file) {
 
 Bytes encode_incarnation_file(const IncarnationFile& file) {
   Bytes output = start_record(file, 0);
+  WireWriter{output}(file.fences, file.defect);
   finish_record(whole_file_salt, output);
   return output;
 }

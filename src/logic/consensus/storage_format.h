@@ -51,7 +51,18 @@ struct IdentityFile {
   static void visit_fields(auto& self, auto& visit) { visit(self.identity, self.segment_number); }
 };
 
-/// Exists once `recover` has concerned the directory or created its cluster.
+/// Why a log may lack entries that its node has acknowledged.
+enum class LogDefect : std::uint8_t { none, empty, copy, damaged };
+
+/// One run of `recover` that has concerned a directory.
+struct Fence {
+  ClusterId successor_id = 0;
+  NodeId founder_id = 0;  ///< The node whose log that cluster continues, or 0 if release 0.6.0 wrote the fence.
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.successor_id, self.founder_id); }
+};
+
+/// Exists once `recover` has concerned the directory or created its cluster, or the node has repaired a LogDefect.
 struct IncarnationFile {
   /// The id that the recovery drew, and the term of its FoundingEntry. Both are 0 for a cluster that was bootstrapped.
   ClusterId cluster_id = 0;
@@ -60,6 +71,10 @@ struct IncarnationFile {
   std::vector<ClusterId> replaced_ids;
   /// Nonzero if the directory is fenced: its node may only join that cluster, and without this log.
   ClusterId successor_id = 0;
+  /// These follow the visited fields in the file, except in release 0.6.0. The last fence is that of successor_id.
+  std::vector<Fence> fences;
+  /// It outlasts the writes that erase its other signs, until the node has copied what it lacks.
+  LogDefect defect = LogDefect::none;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.cluster_id, self.founding_term, self.replaced_ids, self.successor_id);

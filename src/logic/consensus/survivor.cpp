@@ -13,9 +13,10 @@ Survivor::Survivor(NodeId node_id, Disk& disk, std::function<DiskCompletion()> w
   store_.check_node_id(node_id);
 }
 
-void Survivor::fence_log(ClusterId successor_id) {
+void Survivor::fence_log(const Fence& fence) {
   IncarnationFile incarnation = store_.get_incarnation();
-  incarnation.successor_id = successor_id;
+  incarnation.successor_id = fence.successor_id;
+  incarnation.fences.push_back(fence);
   store_.put_incarnation(incarnation);
   wait_for_disk();
 }
@@ -43,6 +44,8 @@ void Survivor::found_incarnation(Term founding_term, Membership members) {
   incarnation.replaced_ids.push_back(predecessor_id);
   incarnation.cluster_id = std::exchange(incarnation.successor_id, 0);
   incarnation.founding_term = founding_term;
+  incarnation.fences.clear();
+  store_.clear_defect();
   store_.put_incarnation(incarnation);
   wait_for_disk();
 }

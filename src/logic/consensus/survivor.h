@@ -13,8 +13,8 @@ class Survivor {
 
   [[nodiscard]] SurvivorLog describe_log() const { return describe_survivor_log(node_id_, store_); }
   [[nodiscard]] const MemoryLog& get_log() const { return store_.get_log(); }
-  /// Keeps the directory from serving any cluster but successor_id.
-  void fence_log(ClusterId successor_id);
+  /// Keeps the directory from serving any cluster but fence.successor_id.
+  void fence_log(const Fence& fence);
   /// Makes this fenced log the first one of its successor. All other survivors must have been fenced.
   void found_incarnation(Term founding_term, Membership members);
 
