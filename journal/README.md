@@ -79,6 +79,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [Continuing without a quorum: the `recover` command](recover-command.md)
 - [Replicated log](replicated-log.md)
 - [Record tags](record-tags.md)
+- [Verdicts across memberships, releases and clusters](verdicts-from-logs.md)
 - [Quorums that share two voters](quorums.md), and [their model](quorum-model.md)
 - [Rejoin gate](rejoin-gate.md)
 - [Cluster identity](cluster-identity.md)

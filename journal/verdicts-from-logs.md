@@ -1,0 +1,36 @@
+# Verdicts across memberships, releases and clusters
+
+**Problem.** The rejoin gate and `recover` conclude from some logs that no other log holds a further commit. Both counted with the quorum of the membership in the best log, as if
+that had applied to everything after it. Tests on real processes lost acknowledged inputs in five ways, each with a commit that had needed fewer of those voters.
+
+## The argument
+
+Let M be the voters of the best log. The first commit beyond that log is an entry under M, or the change that ends M. If at least H of M store either, then R logs of M include
+`R + H - |M|` holders, and the verdict survives one rollback fewer than that. If a holder is found, its log is the best one, and the argument repeats. So only H matters:
+
+| Who may have committed | H | How the logs show it |
+| --- | --- | --- |
+| This release | The quorum of M | By default |
+| 0.6.0, in a removal | The quorum of M without one voter | A survivor's last segment has no key, and it has two voters or a later term |
+| Up to 0.5.2 | Half of M, rounded up | The last entry has no hash, and no recovery created the cluster |
+| A successor cluster | 0 | The configuration's id, or a fence whose founder is absent |
+
+A log counts toward R only if nothing says that it has forgotten entries, and that knowledge must outlast restarts. The gate omits a silent voter only if `H > 3`, which leaves a holder beside two old disks.
+
+**Not shown by any log:** an old image among exactly enough survivors, and a removal by a leader of 0.6.0 whose removed voter has since run this release.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Drop the exception for removals, and nothing else | A voter's death during a removal from four or five stops all commits until it returns. |
+| Demote to a learner first, which libraft replicates to | A second entry, and the demoted voter refuses votes just the same. |
+| Send the removed voter every entry | Its log can then be the longest, and it cannot campaign. |
+| **Send it what the new quorum has stored** | Chosen. A remaining voter can always win, and a death in the removal costs one more round trip instead of an election. |
+| Await a quorum of the configured voters after a promotion | It also stops a restart beside a dead voter while the configuration lists a removed one. The rule for four voters covers the case. |
+| Commit a fourth voter only on all three | Safe at once, but one death in that moment stops play. The command waits instead. |
+| Require `--accept-data-loss` without a spare survivor | The flag would then be routine for one to five voters, and hide the losses that the logs do show. The plan states its assumption instead. |
+| Require `recover` whenever a quorum starts on copies | It breaks every move of all directories. Only a later log makes the intent ambiguous. |
+| Mark an unfinished copy by a file that is removed afterwards | A removed file may reappear after a power loss, and a quorum of them would demand `recover`. |
+
+**Wrong guess.** We first took a majority for the logs of 0.5.2. That release removed one of four voters with two of the remaining three.
