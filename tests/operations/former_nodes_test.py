@@ -12,8 +12,8 @@ class FormerNodesTest(ProcessFixture):
         self.start_cluster()
         self.wait_for_service(self.start_players())
         self.kill_processes(1, 2, 3)
-        self.get_data_directory(3).rename(self.directory / "lost")
-        self.recover_cluster("--confirm")
+        self.write_config([1, 2])
+        self.recover_cluster("--accept-data-loss")
         self.start_ready_nodes(1, 2)
         cluster_id = self.get_node_status(1)["consensus"]["cluster_id"]
         wait_until(lambda: self.get_node_status("a")["cluster_id"] == cluster_id)

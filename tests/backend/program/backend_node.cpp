@@ -18,6 +18,9 @@ class VersionedGame final : public AuditedGame {
   }
 
   [[nodiscard]] const GameProfile& get_profile() const override { return profile_; }
+  [[nodiscard]] std::unique_ptr<Game> create_scaled_game(std::uint32_t frame_scale) const override {
+    return get_game().create_scaled_game(frame_scale);
+  }
 
  private:
   GameProfile profile_;
