@@ -104,7 +104,8 @@ class CommandWriter:
                 "producer": producer.name, "first_sequence": first_sequence - producer.sequence_offset,
                 "payloads": [base64.b64encode(payload).decode() for payload in payloads]})
         except ApiError as error:
-            if error.body.get("error") != "sequence_gap":
+            # Another writer of this database, or a return to an undone history, can be over 64 batches ahead.
+            if error.body.get("error") not in ("sequence_gap", "sequence_expired"):
                 raise
             reply = error.body
         next_sequence = self.next_sequences[producer.name] = producer.sequence_offset + int(reply["next_sequence"])

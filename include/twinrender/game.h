@@ -51,9 +51,9 @@ class World {
     }
     return entities;
   }
-  /// Creates or replaces the entity with entity.id.
+  /// Creates or replaces an entity. Throws std::invalid_argument for an id with neither game_entity_bit nor a session.
   virtual void put_entity(const Entity& entity) = 0;
-  /// Has no effect on an avatar, which lasts as long as its session.
+  /// Also cancels the timer of id. Has no effect on an avatar, which lasts as long as its session.
   virtual void remove_entity(EntityId id) = 0;
   /// Replaces the entity's timer. GameLogic::handle_timer runs once, in the first later log entry at or after tick.
   /// A restore that makes the tick jump postpones the timers of the world that it replaces by that jump.

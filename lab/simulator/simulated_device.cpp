@@ -3,6 +3,20 @@
 #include "protocol/time.h"
 
 namespace twinrender {
+namespace {
+
+PlayerOptions add_wall_clock(PlayerOptions options, std::function<std::int64_t()> read_unix_time_s) {
+  options.configure_client = [read_unix_time_s = std::move(read_unix_time_s),
+                              configure_client = std::move(options.configure_client)](ClientSettings& settings) {
+    settings.read_unix_time_s = read_unix_time_s;
+    if (configure_client) {
+      configure_client(settings);
+    }
+  };
+  return options;
+}
+
+}  // namespace
 
 SimulatedDevice::SimulatedDevice(SimulationContext& context, NodeClock clock, PlayerContext& player_context,
                                  std::size_t player_index, PlayerOptions options, const Address& address,
@@ -13,7 +27,8 @@ SimulatedDevice::SimulatedDevice(SimulationContext& context, NodeClock clock, Pl
       credentials_(options.credentials),
       address_(address),
       datagram_handler_(std::move(datagram_handler)),
-      player_(player_context, player_index, std::move(options), *this) {}
+      player_(player_context, player_index, add_wall_clock(std::move(options), [this] { return read_wall_clock_s(); }),
+              *this) {}
 
 ClientStatus SimulatedDevice::get_status() {
   const Client* client = player_.get_client();

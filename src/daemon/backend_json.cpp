@@ -143,7 +143,7 @@ CredentialsRequest parse_credentials_request(const std::string& body) {
 ordered_json format_batch_result(const BackendResult& result) {
   ordered_json ticks = ordered_json::array();
   for (const Tick tick : result.command_ticks) {
-    ticks.push_back(tick != 0 ? ordered_json(tick.get_value()) : ordered_json());
+    ticks.push_back(tick.get_value());
   }
   return {{"history_id", format_history_id(result.branch_id)},
           {"next_sequence", result.next_sequence},

@@ -125,6 +125,12 @@ void BackendService::submit_batch(const std::string& body, Response& response) {
   } else if (result.error == BackendError::sequence_conflict) {
     set_conflict(response, "sequence_conflict", "the producer has used these sequence numbers for other payloads",
                  position);
+  } else if (result.error == BackendError::sequence_expired) {
+    set_conflict(response, "sequence_expired",
+                 fmt::format("the commands before next_sequence={} are applied, but the world can no longer compare "
+                             "them with these payloads; submit the commands from there",
+                             result.next_sequence),
+                 position);
   } else if (result.error == BackendError::too_many_producers) {
     set_conflict(response, "too_many_producers",
                  fmt::format("the world has {} producers already; reuse a name", producer_count_max));

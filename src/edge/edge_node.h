@@ -19,7 +19,7 @@ class EdgeNode {
   [[nodiscard]] Duration get_poll_interval() const { return settings_.poll_interval; }
   /// Receives the feed's connection events and messages.
   [[nodiscard]] FeedClient& get_feed() { return feed_; }
-  /// Runs admission, leases and the feed. now_unix_s is the wall clock, which only token expiry uses.
+  /// Runs admission, leases and the feed. now_unix_s is the wall clock, which only tokens and renewals use.
   void poll(TimePoint now, std::int64_t now_unix_s);
 
   /// Loads the instances that datagrams name into the cache. It changes no result.

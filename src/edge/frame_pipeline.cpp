@@ -155,14 +155,15 @@ bool FramePipeline::try_submit_frame(TimePoint now, Tick tick, Duration wait_tim
       state->version->collect_visible_entities(*session, visibility_cache_, context_.entities);
   scene.entities = context_.entities;
   if (count_missing_warmup_ticks() > 0) {
-    renderer_->advance(scene);
+    renderer_->advance(scene, session->records);
     ++warmup_tick_count_;
     return false;
   }
   FrameHeader header = create_header(scene, state_hash, *session, pose);
   header.edge_delay_ms = to_saturated_ms(wait_time);
+  header.records_hash = record_.role != StreamRole::displayed ? scene.records_hash : 0;
   second_rendering_.record_first_rendering(header);
-  renderer_->submit_frame(now, scene, header, encoder_->get_frame_needs(tick));
+  renderer_->submit_frame(now, scene, session->records, header, encoder_->get_frame_needs(tick));
   return true;
 }
 
@@ -252,7 +253,7 @@ void FramePipeline::advance_skipped_ticks(const Scene& scene, Tick previous_stat
                           context_.entities,
                           state->version->get_content_version()};
       session->add_account(skipped_scene);
-      renderer_->advance(skipped_scene);
+      renderer_->advance(skipped_scene, session->records);
     } else {
       advance_without_state(*renderer_,
                             {tick, previous_state_tick, scene.pose, scene.avatar, {}, scene.content_version});

@@ -15,10 +15,20 @@ constexpr std::size_t any_version_plaintext_size_min = 192;
 /// Far shorter than a closed session's tombstone, so a delayed request cannot reopen the session.
 constexpr Duration cookie_lifetime = 3s;
 
-/// There is no upper bound, since a cold restart sets the tick clock back, which a client without replies cannot know.
-bool has_recent_tick_time(const AddressCookie& cookie, const SiteStatus& status) {
-  return cookie.value == tick_time_cookie_value && status.unavailability != AttemptReason::feed_lagging &&
-         status.clock.epoch != 0 && cookie.issue_time >= status.clock.tick_time - cookie_lifetime;
+/// A cold restart sets the tick clock back, so only the times of one epoch are comparable. A client of release 0.6.0
+/// names none.
+bool has_recent_tick_time(const HandshakeRequest& request, const SiteStatus& status) {
+  const std::optional<AddressCookie>& cookie = request.renewal_cookie;
+  return cookie && cookie->value == tick_time_cookie_value && status.unavailability != AttemptReason::feed_lagging &&
+         status.clock.epoch != 0 &&
+         (!request.renewal_clocks || request.renewal_clocks->clock_epoch == status.clock.epoch) &&
+         cookie->issue_time >= status.clock.tick_time - cookie_lifetime;
+}
+
+/// The wall clock is all that a client has after a restart, a suspension or a change of the clock epoch.
+bool has_recent_wall_clock(const HandshakeRequest& request, std::int64_t now_unix_s) {
+  return request.renewal_clocks && request.renewal_clocks->unix_time_s > now_unix_s - cookie_lifetime / 1s &&
+         request.renewal_clocks->unix_time_s < now_unix_s + cookie_lifetime / 1s;
 }
 
 }  // namespace
@@ -118,9 +128,8 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Rout
     if (is_overflow_join && !request->attach && reply.status.join_spare_count == 0) {
       refused_joins_.add_refusal(now, token.session_id);
     }
-    if (const std::optional<AddressCookie>& cookie = request->renewal_cookie;
-        cookie &&
-        (has_recent_tick_time(*cookie, reply.status) || is_cookie_valid(now, source, token.session_id, *cookie))) {
+    if (has_recent_tick_time(*request, reply.status) || has_recent_wall_clock(*request, *now_unix_s_) ||
+        (request->renewal_cookie && is_cookie_valid(now, source, token.session_id, *request->renewal_cookie))) {
       add_renewal(now, token.session_id);
     }
     if (request->close) {

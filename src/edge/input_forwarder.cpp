@@ -13,6 +13,12 @@ InputSequence get_committed_sequence(const SessionView& session, const InputBatc
   return std::max(session.input_sequence, batch.confirmed_sequence);
 }
 
+InputCommand create_command(const SessionView& session, InputSequence sequence, InputSequence confirmed_sequence,
+                            ByteView payload) {
+  return {session.avatar.id, sequence, confirmed_sequence, Bytes(payload.begin(), payload.end()),
+          session.incarnation_number};
+}
+
 }  // namespace
 
 void InputForwarder::handle_batch(TimePoint now, const SessionView& session, const InputBatch& batch,
@@ -32,8 +38,9 @@ void InputForwarder::handle_batch(TimePoint now, const SessionView& session, con
   }
 }
 
-bool InputForwarder::handle_final_inputs(const SessionView& session, const FinalInputs& inputs,
-                                         WorkerContext& context) {
+std::optional<std::vector<InputCommand>> InputForwarder::handle_final_inputs(const SessionView& session,
+                                                                             const FinalInputs& inputs,
+                                                                             WorkerContext& context) {
   const InputBatch& batch = inputs.range.batch;
   InputSequence sequence = batch.confirmed_sequence + inputs.range.skipped_count;
   for (const ByteView payload : batch.payloads) {
@@ -44,9 +51,10 @@ bool InputForwarder::handle_final_inputs(const SessionView& session, const Final
   final_sequence_ = std::max(final_sequence_, get_committed_sequence(session, batch));
   for (auto input = final_inputs_.upper_bound(final_sequence_);
        input != final_inputs_.end() && input->first == final_sequence_ + 1; ++input) {
-    submit_input(session, ++final_sequence_, batch.confirmed_sequence, input->second, context);
+    context.exchange.commands.push(final_commands_.emplace_back(
+        create_command(session, ++final_sequence_, batch.confirmed_sequence, input->second)));
   }
-  return final_sequence_ >= inputs.last_sequence;
+  return final_sequence_ >= inputs.last_sequence ? std::optional(std::exchange(final_commands_, {})) : std::nullopt;
 }
 
 void InputForwarder::update_progress(TimePoint now, InputSequence committed_sequence, Duration feed_delay) {
@@ -74,15 +82,10 @@ void InputForwarder::forward_inputs(TimePoint now, const SessionView& session, c
       context.counters.rate_limited_inputs.add(1);
       return;
     }
-    submit_input(session, ++forwarded_sequence_, batch.confirmed_sequence, batch.payloads[index], context);
+    context.exchange.commands.push(
+        create_command(session, ++forwarded_sequence_, batch.confirmed_sequence, batch.payloads[index]));
     highest_forwarded_sequence_ = std::max(highest_forwarded_sequence_, forwarded_sequence_);
   }
-}
-
-void InputForwarder::submit_input(const SessionView& session, InputSequence sequence, InputSequence confirmed_sequence,
-                                  ByteView payload, WorkerContext& context) {
-  context.exchange.commands.push(InputCommand{session.avatar.id, sequence, confirmed_sequence,
-                                              Bytes(payload.begin(), payload.end()), session.incarnation_number});
 }
 
 bool InputForwarder::RateLimiter::try_take_token(TimePoint now) {

@@ -16,8 +16,11 @@ class InputForwarder {
   /// session is from context.view, and has the instance that received batch. See InputRange for skipped_count.
   void handle_batch(TimePoint now, const SessionView& session, const InputBatch& batch, std::size_t skipped_count,
                     WorkerContext& context);
-  /// Returns true once every input has been forwarded. They cannot arrive again, so the rate limit does not apply.
-  [[nodiscard]] bool handle_final_inputs(const SessionView& session, const FinalInputs& inputs, WorkerContext& context);
+  /// Returns the commands that it has forwarded for the FinalInputs, once they are complete. They cannot arrive again,
+  /// so the rate limit does not apply.
+  [[nodiscard]] std::optional<std::vector<InputCommand>> handle_final_inputs(const SessionView& session,
+                                                                             const FinalInputs& inputs,
+                                                                             WorkerContext& context);
 
  private:
   class RateLimiter {
@@ -34,14 +37,13 @@ class InputForwarder {
   void update_progress(TimePoint now, InputSequence committed_sequence, Duration feed_delay);
   void forward_inputs(TimePoint now, const SessionView& session, const InputBatch& batch, std::size_t skipped_count,
                       WorkerContext& context);
-  void submit_input(const SessionView& session, InputSequence sequence, InputSequence confirmed_sequence,
-                    ByteView payload, WorkerContext& context);
 
   /// A repeat takes nothing from the client's limit, since the log has lost or delayed the input.
   RateLimiter new_input_limiter_;
   RateLimiter repeat_limiter_;
   /// They may arrive in any order. None is erased, so an instance accepts pending_input_count_max in all.
   std::map<InputSequence, Bytes> final_inputs_;
+  std::vector<InputCommand> final_commands_;  ///< Of those that have been forwarded.
   /// The last of them that has been forwarded or committed. The log may have lost any earlier transmission.
   InputSequence final_sequence_ = 0;
   /// Of the last renewal, or shortly before the commit of an input. A forwarded input does not count, since it may be

@@ -52,6 +52,10 @@ struct InstanceRecord {
   std::atomic<bool> is_stalled = false;
   /// Set before the instance ends, if its client has closed the session.
   std::atomic<bool> should_close_session = false;
+  /// Publishes final_inputs, which the worker writes at most once.
+  std::atomic<bool> has_final_inputs = false;
+  /// The uncommitted inputs that must precede the close, in order. The client does not repeat them.
+  std::vector<InputCommand> final_inputs;
   /// Set before the instance ends, if its renderer or encoder has thrown.
   std::atomic<bool> has_renderer_failed = false;
   /// Publishes rejection, which the control thread writes at most once.
@@ -90,6 +94,16 @@ struct InstanceRecord {
       is_rejected = true;
     }
     mark_ended();
+  }
+
+  [[nodiscard]] std::span<const InputCommand> get_final_inputs() const {
+    return has_final_inputs ? std::span(final_inputs) : std::span<const InputCommand>();
+  }
+
+  [[nodiscard]] CloseCommand create_close() const {
+    const std::span<const InputCommand> inputs = get_final_inputs();
+    return {identity.session_id, identity.epoch, incarnation_id,
+            inputs.empty() ? InputSequence{} : inputs.back().sequence};
   }
 
   [[nodiscard]] StreamEnd get_stream_end() const {

@@ -123,13 +123,13 @@ bool InstanceTable::reconcile_instance(TimePoint now, const EdgeView& view, Entr
     return false;
   }
   if (record.has_ended()) {
-    return record.should_close_session && !record.is_rejected && repeat_close(now, entry);
+    return record.should_close_session && !record.is_rejected && repeat_close(now, session, entry);
   }
   repeat_attach(now, entry);
   return true;
 }
 
-bool InstanceTable::repeat_close(TimePoint now, Entry& entry) {
+bool InstanceTable::repeat_close(TimePoint now, const SessionView* session, Entry& entry) {
   if (entry.reservation) {
     // The worker has submitted the first close, behind the session's last inputs.
     entry.reservation.reset();
@@ -145,7 +145,15 @@ bool InstanceTable::repeat_close(TimePoint now, Entry& entry) {
   if (!entry.live_tick) {
     feed_.submit_command(entry.attach);
   }
-  feed_.submit_command(CloseCommand{entry.attach.session_id, entry.attach.epoch, entry.attach.incarnation_id});
+  for (const InputCommand& input : entry.record->get_final_inputs()) {
+    if (session != nullptr && input.sequence > session->input_sequence) {
+      feed_.submit_command(input);
+    }
+  }
+  CloseCommand close = entry.record->create_close();
+  // The last repeat awaits no input, since a restore may have discarded an earlier one.
+  close.last_sequence = entry.close_repeat_count < close_repeat_count_max ? close.last_sequence : InputSequence{};
+  feed_.submit_command(close);
   entry.next_submit_time = now + close_retry_interval;
   return true;
 }
@@ -186,7 +194,7 @@ void InstanceTable::submit_detach(const DetachCommand& detach) {
 InstanceTable::Entries::iterator InstanceTable::remove_entry(Entries::iterator entry) {
   const AttachCommand& attach = entry->second.attach;
   entry->second.record->mark_ended();
-  feed_.submit_command(DetachCommand{attach.session_id, attach.epoch, attach.incarnation_id});
+  feed_.submit_command(DetachCommand{attach.session_id, attach.epoch, attach.incarnation_id, attach.boot_id});
   return entries_.erase(entry);
 }
 

@@ -94,8 +94,8 @@ class InstanceTable {
 
   /// Returns false if entry is to be removed.
   bool reconcile_instance(TimePoint now, const EdgeView& view, Entry& entry);
-  /// Returns false once the repeats are exhausted.
-  bool repeat_close(TimePoint now, Entry& entry);
+  /// Returns false once the repeats are exhausted. session may be null.
+  bool repeat_close(TimePoint now, const SessionView* session, Entry& entry);
   void repeat_attach(TimePoint now, Entry& entry);
   void detach_orphans(const WorldVersion& version);
   /// Submits nothing for an instance whose close is pending, since a close needs a live instance.

@@ -11,7 +11,7 @@ void advance_without_state(InstanceRenderer& renderer, Scene scene) {
   Entity avatar = *scene.avatar;
   avatar.position_tick = std::min(avatar.position_tick, scene.state_tick);
   scene.avatar = &avatar;
-  renderer.advance(scene);
+  renderer.advance(scene, nullptr);
 }
 
 void ReplayBudget::refill(TimePoint now, const EdgeHost& host) {

@@ -155,7 +155,9 @@ bool RenderInstance::handle_final_inputs(const FinalInputs& inputs) {
   if (const SessionView* session = find_attached_session(); session != nullptr && !record_->has_ended()) {
     // If some inputs never arrive, the end of the lease closes the session.
     record_->should_close_session = true;
-    if (input_forwarder_.handle_final_inputs(*session, inputs, context_)) {
+    if (auto commands = input_forwarder_.handle_final_inputs(*session, inputs, context_)) {
+      record_->final_inputs = std::move(*commands);
+      record_->has_final_inputs = true;
       handle_release({.should_close_session = true});
     }
   }
@@ -164,8 +166,7 @@ bool RenderInstance::handle_final_inputs(const FinalInputs& inputs) {
 
 void RenderInstance::handle_release(const StreamRelease& release) {
   if (release.should_close_session && !record_->has_ended()) {
-    context_.exchange.commands.push(
-        CloseCommand{get_identity().session_id, get_identity().epoch, record_->incarnation_id});
+    context_.exchange.commands.push(record_->create_close());
     record_->should_close_session = true;
   }
   is_released_ = true;

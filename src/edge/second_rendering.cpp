@@ -47,7 +47,7 @@ bool SecondRendering::try_submit_frame(TimePoint now, InstanceRenderer& renderer
   const std::uint64_t state_hash =
       state->version->collect_visible_entities(*session, visibility_cache, context_.entities);
   scene.entities = context_.entities;
-  renderer.submit_frame(now, scene, create_header(scene, state_hash, *session, request_.pose),
+  renderer.submit_frame(now, scene, session->records, create_header(scene, state_hash, *session, request_.pose),
                         encoder_->get_frame_needs(tick));
   return true;
 }

@@ -15,6 +15,18 @@ constexpr std::size_t prefetch_distance = 12;
 /// However many other commands an entry has, inputs get its size limit divided by this.
 constexpr std::size_t input_share_divisor = 4;
 
+/// Returns the session whose instances command starts or ends.
+std::optional<SessionId> find_changed_session(const Command& command) {
+  return std::visit(
+      []<typename Alternative>(const Alternative& alternative) -> std::optional<SessionId> {
+        if constexpr (requires { alternative.epoch; }) {
+          return alternative.session_id;
+        }
+        return std::nullopt;
+      },
+      command);
+}
+
 }  // namespace
 
 bool Sequencer::add_command(const Command& command, ByteView encoding) {
@@ -23,6 +35,9 @@ bool Sequencer::add_command(const Command& command, ByteView encoding) {
   }
   // Its sender repeats it, like any lost command.
   if (twinrender::get_format_version(command) > format_version_) {
+    return true;
+  }
+  if (const auto* close = std::get_if<CloseCommand>(&command); close != nullptr && is_input_missing(*close)) {
     return true;
   }
   if (std::holds_alternative<BackendCommand>(command)) {
@@ -41,20 +56,66 @@ bool Sequencer::add_command(const Command& command, ByteView encoding) {
   if (is_full) {
     return false;
   }
-  const auto* attach = std::get_if<AttachCommand>(&command);
-  if (attach == nullptr || try_record_attach(*attach)) {
-    // encoding may hold fields that only some members would apply.
-    append_tagged_message(other_records_, command, format_version_);
+  if (!try_defer_command(command, encoding.size())) {
+    append_command(command);
     restore_part_size_ += std::holds_alternative<RestorePartCommand>(command) ? encoding.size() : 0;
-    session_changes_.add_command(command);
   }
   return true;
 }
 
+void Sequencer::append_command(const Command& command) {
+  if (const auto* attach = std::get_if<AttachCommand>(&command); attach == nullptr || try_record_attach(*attach)) {
+    // The received encoding may hold fields that only some members would apply.
+    append_tagged_message(other_records_, command, format_version_);
+    session_changes_.add_command(command);
+  }
+}
+
+bool Sequencer::is_pending(const InputRecord* record, IncarnationNumber incarnation_number) const {
+  return record != nullptr && record->input_number > retired_input_count_ &&
+         record->incarnation_number == incarnation_number;
+}
+
+bool Sequencer::is_input_missing(const CloseCommand& close) const {
+  const Session* session = state_.get_sessions().find(close.session_id);
+  if (session == nullptr || session->incarnation_id != close.incarnation_id) {
+    return false;
+  }
+  const InputRecord* record = inputs_.find(session->id);
+  return close.last_sequence >
+         (is_pending(record, session->incarnation_number) ? record->sequence : session->inputs.input_sequence);
+}
+
+bool Sequencer::try_defer_command(const Command& command, std::size_t size) {
+  const std::optional<SessionId> session_id = find_changed_session(command);
+  if (!session_id) {
+    return false;
+  }
+  const InputRecord* record = std::holds_alternative<CloseCommand>(command) ? inputs_.find(*session_id) : nullptr;
+  const std::uint64_t input_number = record != nullptr ? record->input_number : 0;
+  // A close needs a live instance, which a later attach or detach would end.
+  if (input_number <= dequeued_input_count_ && !deferred_commands_.contains(*session_id)) {
+    return false;
+  }
+  deferred_commands_[*session_id].push_back({command, input_number, size});
+  deferred_size_ += size;
+  return true;
+}
+
+void Sequencer::release_deferred_commands() {
+  for (auto session = deferred_commands_.begin(); session != deferred_commands_.end();) {
+    std::deque<DeferredCommand>& commands = session->second;
+    for (; !commands.empty() && commands.front().input_number <= dequeued_input_count_; commands.pop_front()) {
+      append_command(commands.front().command);
+      deferred_size_ -= commands.front().size;
+    }
+    session = commands.empty() ? deferred_commands_.erase(session) : std::next(session);
+  }
+}
+
 bool Sequencer::add_input(const InputCommand& command, ByteView encoding) {
   InputRecord* record = inputs_.find(command.session_id);
-  const bool is_in_flight = record != nullptr && record->input_number > retired_input_count_ &&
-                            record->incarnation_number == command.incarnation_number;
+  const bool is_in_flight = is_pending(record, command.incarnation_number);
   const Session* session = is_in_flight ? nullptr : state_.get_sessions().find(command.session_id);
   if (!is_in_flight && (session == nullptr || session->incarnation_number != command.incarnation_number)) {
     return true;
@@ -101,8 +162,7 @@ bool Sequencer::try_record_attach(const AttachCommand& command) {
 }
 
 Bytes Sequencer::seal_entry(TimePoint now, TickEntry header) {
-  EntryRecord& entry = sealed_entries_.emplace_back(
-      EntryRecord{.tick = header.tick, .seal_time = now, .attaches = std::exchange(queued_attaches_, {})});
+  EntryRecord& entry = sealed_entries_.emplace_back(EntryRecord{.tick = header.tick, .seal_time = now});
   const std::size_t size_limit = limits_.entry_size;
   const std::size_t restore_part_size = std::exchange(restore_part_size_, 0);
   const std::size_t remaining_size =
@@ -110,6 +170,8 @@ Bytes Sequencer::seal_entry(TimePoint now, TickEntry header) {
   const std::vector<QueuedInput> inputs =
       dequeue_inputs(are_inputs_held(header.tick) ? 0 : std::max(remaining_size, size_limit / input_share_divisor),
                      input_count_max_, entry);
+  release_deferred_commands();
+  entry.attaches = std::exchange(queued_attaches_, {});
   // The inputs come first, so that a close does not precede its session's last input.
   Bytes commands;
   Bytes indexed_inputs;
@@ -185,6 +247,8 @@ void Sequencer::discard_last_entry() {
   // A queued input may follow a discarded one of its session.
   std::ignore = dequeue_inputs(input_records_.size(), queued_inputs_.size(), sealed_entries_.back());
   input_records_.clear();
+  deferred_commands_.clear();
+  deferred_size_ = 0;
   is_holding_report_lost_ = true;
   session_changes_.discard_last_entry();
   // Repeats of the inputs that remain in flight are accepted again, and only a whole sequence identifies them.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include "logic/backend/backend_queue.h"
@@ -9,7 +10,8 @@ namespace twinrender {
 
 /// Collects the commands of one leader's term into entries, without the repeats that are applied or in flight.
 /// Inputs that exceed an entry's limits wait for later entries, in order of arrival. All sizes are those of
-/// Command records, although an entry holds most inputs as the shorter IndexedInput.
+/// Command records, although an entry holds most inputs as the shorter IndexedInput. A close waits for its session's
+/// inputs.
 class Sequencer {
  public:
   /// state must have applied every entry of earlier terms, and receive no entries but this sequencer's.
@@ -46,7 +48,9 @@ class Sequencer {
   [[nodiscard]] Duration get_commit_delay(TimePoint now) const {
     return sealed_entries_.empty() ? Duration{} : now - sealed_entries_.front().seal_time;
   }
-  [[nodiscard]] std::size_t get_queued_size() const { return input_records_.size() + other_records_.size(); }
+  [[nodiscard]] std::size_t get_queued_size() const {
+    return input_records_.size() + other_records_.size() + deferred_size_;
+  }
   [[nodiscard]] std::size_t get_queued_input_count() const { return queued_inputs_.size(); }
   [[nodiscard]] std::size_t get_queued_input_size() const { return input_records_.size(); }
   /// Returns the size of the inputs since the last call that were neither repeats nor out of order.
@@ -82,7 +86,23 @@ class Sequencer {
     std::uint64_t input_number = 0;  ///< Counts the inputs of all sessions.
   };
 
+  /// A close, or a later command for its session's instances.
+  struct DeferredCommand {
+    Command command;
+    std::uint64_t input_number = 0;  ///< Of the last input that must precede it.
+    std::size_t size = 0;
+  };
+
   bool add_input(const InputCommand& command, ByteView encoding);
+  /// Returns whether record, which may be null, is of an input of that incarnation that is queued or in flight.
+  [[nodiscard]] bool is_pending(const InputRecord* record, IncarnationNumber incarnation_number) const;
+  /// Returns whether an input that close must follow is neither applied, in flight nor queued.
+  [[nodiscard]] bool is_input_missing(const CloseCommand& close) const;
+  /// Returns true if command must wait for inputs, and has been put into deferred_commands_.
+  [[nodiscard]] bool try_defer_command(const Command& command, std::size_t size);
+  /// Moves the deferred commands whose inputs have been dequeued to the next entry.
+  void release_deferred_commands();
+  void append_command(const Command& command);
   [[nodiscard]] bool try_record_attach(const AttachCommand& command);
   /// Removes inputs from the queue until they reach a limit. Their records remain in input_records_.
   [[nodiscard]] std::vector<QueuedInput> dequeue_inputs(std::size_t size_limit, std::size_t count_max,
@@ -106,10 +126,13 @@ class Sequencer {
   std::deque<QueuedInput> queued_inputs_;
   Bytes input_records_;
   std::uint64_t dequeued_input_count_ = 0;
-  /// The commands other than inputs, which all go into the next entry.
   /// The bytes of other_records_ that take nothing from the inputs, since RestoreSender limits them itself.
   std::size_t restore_part_size_ = 0;
+  /// The commands other than inputs that go into the next entry.
   Bytes other_records_;
+  /// For each session in the order of arrival.
+  absl::btree_map<SessionId, std::deque<DeferredCommand>> deferred_commands_;
+  std::size_t deferred_size_ = 0;
   BackendQueue backend_queue_;
   std::vector<AttachKey> queued_attaches_;
   std::deque<EntryRecord> sealed_entries_;

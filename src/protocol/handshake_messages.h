@@ -90,6 +90,15 @@ struct CloseRequest {
   }
 };
 
+/// The clocks of a client that gets no timely reply. They show that its request is no replay.
+struct RenewalClocks {
+  /// Of the tick time in the renewal cookie, or 0 if the client has never had a reply.
+  std::uint64_t clock_epoch = 0;
+  std::int64_t unix_time_s = 0;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.clock_epoch, self.unix_time_s); }
+};
+
 /// A probe if attach is absent.
 struct HandshakeRequest {
   HandshakePrefix prefix;
@@ -101,10 +110,11 @@ struct HandshakeRequest {
   /// The client has ended with session_rolled_back, this many refreshes after its last frame.
   std::optional<std::uint32_t> rollback_missed_count;
   ProtocolVersion version_min = client_protocol_versions.min;
+  std::optional<RenewalClocks> renewal_clocks;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.prefix, self.attach, self.overflow, self.renewal_cookie, self.close, self.rollback_missed_count,
-          self.version_min);
+          self.version_min, self.renewal_clocks);
   }
   static constexpr std::size_t fixed_field_count = 1;
 };

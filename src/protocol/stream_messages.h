@@ -339,6 +339,8 @@ struct FrameHeader {
   bool is_second_rendering = false;
   /// This frame's, after those of earlier frames that the client has not confirmed. See CueSender.
   std::vector<FrameCue> cues;
+  /// Scene::records_hash during an overlap, and otherwise 0. state_hash misses some differences of small records.
+  std::uint64_t records_hash = 0;
 
   [[nodiscard]] FrameLink get_link() const { return {tick, previous_tick, reference_tick, slot_index}; }
 
@@ -347,7 +349,7 @@ struct FrameHeader {
     visit(CompactBefore(self.state_tick, self.tick), self.state_hash, Compact(self.input_sequence), self.input_digest,
           self.pose, self.is_granted, CompactBefore(self.previous_tick, self.tick),
           CompactBefore(self.reference_tick, self.tick), self.slot_index, self.pixel_checksum, self.is_session_resumed,
-          self.edge_delay_ms, self.cues);
+          self.edge_delay_ms, self.cues, self.records_hash);
   }
   static constexpr std::size_t fixed_field_count = 12;
 };

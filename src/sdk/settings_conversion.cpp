@@ -111,7 +111,8 @@ ClientSettings convert_settings(const twinrender_settings& settings) {
           .join_payload = {settings.join_payload, settings.join_payload + settings.join_payload_size},
           .compatibility_id = settings.compatibility_id,
           .frame_format = *format,
-          .codec_name = settings.codec != nullptr ? settings.codec : ""};
+          .codec_name = settings.codec != nullptr ? settings.codec : "",
+          .read_unix_time_s = [] { return std::time(nullptr); }};
 }
 
 std::unique_ptr<DecoderFactory> create_decoders(const twinrender_settings& settings, const FrameFormat& format) {

@@ -1,4 +1,5 @@
 // Hashes that are equal across processes, compilers and versions. They detect faults, and do not resist an attacker.
+// Equal hashes are no proof of equal values, so compare the values or their SHA-256 where an answer depends on it.
 #pragma once
 
 #include <algorithm>
@@ -16,6 +17,7 @@ constexpr std::uint64_t extend_hash(std::uint64_t hash, std::uint64_t word) {
   return hash ^ hash >> 31U;
 }
 
+/// Short strings of different sizes collide, such as 01 and 02 00. Hash the size too unless it is fixed.
 inline std::uint64_t hash_bytes(ByteView bytes) {
   std::uint64_t hash = bytes.size();
   for (std::size_t offset = 0; offset < bytes.size(); offset += sizeof hash) {
@@ -32,9 +34,10 @@ inline std::uint64_t hash_entity(const Entity& entity) {
   return hash_bytes({reinterpret_cast<const std::uint8_t*>(&entity), sizeof entity});
 }
 
-/// Likewise for a set of records.
-inline std::uint64_t hash_record(const SceneRecord& record) {
-  return extend_hash(extend_hash(0, record.key), hash_bytes(record.data));
+/// Likewise for a set of records. It is symmetric in the key and a value of up to 8 bytes, so small records collide.
+/// data_hash is hash_bytes() of the record's data.
+constexpr std::uint64_t hash_record(RecordKey key, std::uint64_t data_hash) {
+  return extend_hash(extend_hash(0, key), data_hash);
 }
 
 }  // namespace twinrender

@@ -157,6 +157,50 @@ TEST_F(BackendServerTest, lagging_node_reports_no_rollback_for_a_cursor_from_ano
   EXPECT_EQ(page.cursor.sequence, 1);
 }
 
+TEST_F(BackendServerTest, batch_that_got_a_gap_is_not_applied_once_the_gap_has_closed) {
+  // The node repeats a request several times before it has the result.
+  nodes[0]->egress_delay = 350ms;
+  run_for(500ms);
+  next_sequence = 2;
+  ASSERT_EQ(submit_echo(0).error, BackendError::sequence_gap);
+  next_sequence = 1;
+  ASSERT_EQ(submit_echo(find_leader()).error, BackendError::none);
+  run_for(1s);
+  EXPECT_EQ(submit_payloads(find_leader(), {}).next_sequence, 2);
+}
+
+TEST_F(BackendServerTest, lagging_node_reports_no_gap_after_a_batch_at_another_node) {
+  nodes[0]->ingress_delay = 300ms;
+  run_for(500ms);
+  ASSERT_EQ(submit_echo(find_leader()).error, BackendError::none);
+  EXPECT_EQ(submit_echo(0).error, BackendError::none);
+  EXPECT_EQ(read_events(0).cursor.sequence, 2);
+}
+
+// That format would apply the new command of such a batch.
+TEST(BackendServerInFormat8, submits_no_batch_that_conflicts_in_part) {
+  LogicScript script;
+  script.format_version = 8;
+  script.apply_commands({});
+  BackendServer server(script.state, 1);
+  const auto submit_batch = [&](CommandBatch batch) {
+    BackendResult reply{.error = BackendError::unavailable};
+    server.add_request({},
+                       OperationRequest{std::move(batch), [&](BackendResult result) { reply = std::move(result); }});
+    for (int round = 0; round < 3; ++round) {
+      std::vector<Command> commands;
+      std::ignore = visit_records<Command>(server.serve_requests({}, true, script.state.get_tick(), 0),
+                                           [&](const Command& command, ByteView) { commands.push_back(command); });
+      server.add_results(script.apply_commands(commands));
+    }
+    return reply.error;
+  };
+  EXPECT_EQ(submit_batch({"a", 1, {{1}, {2}}}), BackendError::none);
+  EXPECT_EQ(submit_batch({"a", 2, {{9}, {3}}}), BackendError::sequence_conflict);
+  EXPECT_EQ(script.state.get_backend().producers.get_command_count(), 2);
+  EXPECT_EQ(submit_batch({"a", 2, {{2}, {3}}}), BackendError::none);
+}
+
 TEST_F(BackendServerTest, diverged_node_reveals_neither_a_result_nor_an_event) {
   restart_node(0, diverging_game);
   run_for(3s);
@@ -206,6 +250,20 @@ TEST_F(BackendServerTest, scenes_and_their_hashes_follow_the_records) {
                       encode_audit_command(AuditCommand::remove_record, std::uint64_t{7}, RecordKey{2})});
   run_for(50ms);
   EXPECT_EQ(hash_view(1), first_hash);
+}
+
+TEST_F(BackendServerTest, records_hash_differs_for_all_small_records) {
+  log_in(1, 7);
+  std::set<std::uint64_t> hashes;
+  for (std::uint32_t index = 0; index < 64; ++index) {
+    submit_payloads(0, {encode_audit_command(AuditCommand::put_record, std::uint64_t{7}, RecordKey{1}, index / 8),
+                        encode_audit_command(AuditCommand::put_record, std::uint64_t{7}, RecordKey{2}, index % 8)});
+    run_for(50ms);
+    Scene scene;
+    version->find_session(1)->add_account(scene);
+    hashes.insert(scene.records_hash);
+  }
+  EXPECT_EQ(hashes.size(), 64);
 }
 
 // An entry names a session by its index, and a removal moves the last session to the vacated index.

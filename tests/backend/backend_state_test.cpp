@@ -92,12 +92,14 @@ TEST_F(BackendStateTest, gap_and_reused_sequence_are_refused_without_an_effect) 
   EXPECT_EQ(outbox.get_end().sequence, 1);
 }
 
-TEST_F(BackendStateTest, old_repeat_has_no_effect_and_no_tick) {
+TEST_F(BackendStateTest, old_repeat_has_no_effect_and_is_refused) {
   for (std::uint64_t index = 0; index <= retained_batch_count; ++index) {
     apply_payloads({encode_echo(index)});
   }
-  EXPECT_THAT(apply_operation(CommandBatch{"test", 1, {encode_echo(0), encode_echo(1)}}).command_ticks,
-              ElementsAre(0, 3));
+  const BackendResult result = apply_operation(CommandBatch{"test", 1, {encode_echo(0), encode_echo(1)}});
+  EXPECT_EQ(result.error, BackendError::sequence_expired);
+  EXPECT_EQ(result.next_sequence, retained_batch_count + 2);
+  EXPECT_THAT(apply_operation(CommandBatch{"test", 2, {encode_echo(1)}}).command_ticks, ElementsAre(3));
   EXPECT_EQ(outbox.get_end().sequence, retained_batch_count + 1);
 }
 
@@ -164,7 +166,7 @@ TEST_F(BackendStateTest, records_outlive_sessions_and_owners_have_separate_keys)
 
 TEST_F(BackendStateTest, hash_covers_each_table_and_is_unchanged_without_them) {
   apply_commands({make_login(1, 0)});
-  EXPECT_EQ(state.get_backend().get_hash(), 0);
+  EXPECT_EQ(state.get_backend().get_hash(state.get_format_version()), 0);
   std::set<std::uint64_t> hashes{state.get_hash()};
   const auto expect_new_hash = [&](BackendOperation operation) {
     std::ignore = apply_operation(std::move(operation));

@@ -44,6 +44,17 @@ TEST_F(SimilarityGateTest, opens_after_six_matches_and_only_for_the_last_pair) {
   EXPECT_FALSE(gate.is_open(tick + 1));
 }
 
+TEST_F(SimilarityGateTest, different_records_close_it_unless_an_edge_sends_no_hash_of_them) {
+  const FrameHeader source{.tick = tick, .state_tick = tick, .records_hash = 1};
+  FrameHeader twin = source;
+  for (const std::uint64_t records_hash : {1, 0, 2}) {
+    twin.records_hash = records_hash;
+    gate.compare_state(source, twin);
+    compare_ticks(6);
+    EXPECT_EQ(gate.is_open(tick), records_hash != 2);
+  }
+}
+
 TEST_F(SimilarityGateTest, a_missing_tick_restarts_the_count) {
   compare_ticks(5);
   ++tick;

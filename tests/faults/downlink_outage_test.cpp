@@ -1,5 +1,4 @@
 // A client's downlink fails for longer than the session timeout, while its uplink works.
-#include "support/known_issue.h"
 #include "support/simulated_street.h"
 
 namespace twinrender {
@@ -117,12 +116,40 @@ TEST_F(DownlinkOutage, replayed_probes_renew_the_session_for_at_most_3_s) {
   EXPECT_EQ(count_sessions(), 0U);
 }
 
-TEST_F(DownlinkOutage, known_issue_keeps_the_session_of_an_application_that_restarts_meanwhile) {
+TEST_F(DownlinkOutage, keeps_the_session_of_an_application_that_restarts_meanwhile) {
   start_outage();
   get_player().suspend(150s);
   cluster->restart_player(get_player());
-  const std::size_t session_count = count_sessions_after_timeout();
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(session_count, 1U));
+  EXPECT_EQ(count_sessions_after_timeout(), 1U);
+}
+
+TEST_F(DownlinkOutage, keeps_the_session_of_a_device_with_a_wrong_wall_clock) {
+  start_outage();
+  get_player().step_wall_clock(-1h);
+  restart_edge();
+  EXPECT_EQ(count_sessions_after_timeout(), 1U);
+}
+
+TEST_F(DownlinkOutage, replayed_probe_renews_nothing_after_a_cold_restart_has_set_the_tick_clock_back) {
+  start_outage(2);
+  restart_edge();
+  for (const auto& node : cluster->get_logic_nodes()) {
+    node->crash();
+  }
+  cluster->advance_time(40s);
+  cluster->set_datagram_filter([](const RadioDatagram&) { return false; });
+  cluster->advance_time(3s);
+  for (const auto& node : cluster->get_logic_nodes()) {
+    node->start();
+  }
+  for (std::size_t elapsed_s = 1; elapsed_s <= 130; ++elapsed_s) {
+    cluster->get_site("s1").receive_datagram(get_player().get_address(), probes.back());
+    cluster->advance_time(1s);
+    if (elapsed_s == 110) {
+      EXPECT_EQ(count_sessions(), 1U);
+    }
+  }
+  EXPECT_EQ(count_sessions(), 0U);
 }
 
 }  // namespace

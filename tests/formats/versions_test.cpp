@@ -26,13 +26,17 @@ struct StoredBackup {
   static void visit_fields(auto& self, auto& visit) { visit(self.header, self.snapshot); }
 };
 
-/// A snapshot has private and raw records, which only its size reveals.
-Format describe_snapshot() {
+/// A snapshot has private and raw records, which only its size reveals. A later format than 8 is the
+/// minor part of its version.
+Format describe_snapshot(FormatVersion format_version) {
   LogicScript script;
+  script.format_version = format_version;
   script.apply_commands({RegisterSiteCommand{.site = {.id = "a"}, .boot_id = 10}, make_join(1, 10), make_join(2, 10)});
   script.apply_commands({make_tap(1, 1), CloseCommand{2, 1}, ReportStallsCommand{.boot_id = 10, .request_tick = 1}});
   const Bytes snapshot = script.state.save_snapshot();
-  return {"logic_snapshot", std::to_string(decode_message<std::uint32_t>(snapshot).value()),
+  return {"logic_snapshot",
+          std::to_string(decode_message<std::uint32_t>(snapshot).value()) +
+              (format_version > tagged_entry_version_min ? fmt::format(".{}", format_version) : ""),
           describe_layout<Session, SiteDescriptor>() + std::to_string(snapshot.size())};
 }
 
@@ -46,7 +50,8 @@ std::vector<Format> list_formats() {
        describe_layout<FeedInput, CellChange>() + std::to_string(sizeof(Entity))},
       {"storage_records", std::to_string(encode_log_record(1, SegmentHeader{}).at(record_version_offset)),
        describe_layout<LogRecord, SnapshotView, IdentityFile, IncarnationFile, FoundingEntry>()},
-      describe_snapshot(),
+      describe_snapshot(tagged_entry_version_min),
+      describe_snapshot(tick_entry_version),
       {"backup", std::to_string(encode_backup({}).copy_bytes().at(backup_version_offset)),
        describe_layout<StoredBackup>()}};
   Format program{"program", PROGRAM_VERSION};

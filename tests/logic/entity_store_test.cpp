@@ -138,7 +138,7 @@ TEST(EntityStore, find_nearest_at_tick_start_ignores_the_changes_of_the_tick) {
         const Entity entity{
             .id = game_entity_bit | random() % 100, .position = {coordinate(random), coordinate(random)}, .kind = step};
         std::erase_if(entities, [&](const Entity& other) { return other.id == entity.id; });
-        step % 4 == 0 ? store.remove_entity(entity.id) : store.put_entity(entities.emplace_back(entity));
+        step % 4 == 0 ? store.remove_entity(entity.id) : store.store_entity(entities.emplace_back(entity));
         // The first query comes in the middle of a tick.
         if (tick > 2 && random() % 8 == 0) {
           const NearestQuery query{entity.position, random() % 4 == 0 ? 10'000'000 : extent_cm, random() % 120};

@@ -426,6 +426,7 @@ TEST_F(RestoreTest, edge_that_missed_the_restore_does_not_report_a_lost_join_as_
   run_for(1s);
   AttachCommand join = make_join(1, boot_id);
   join.incarnation_id = 9;
+  join.request_tick = version->get_tick();
   client.submit_command(join);
   run_for(200ms);
   ASSERT_NE(version->find_session(1), nullptr);

@@ -54,6 +54,24 @@ TEST_F(SequencerTest, holds_inputs_during_the_ticks_that_a_restored_log_repeats)
   EXPECT_EQ(seal_commands({}), encode_commands({make_tap(1, 2)}));
 }
 
+TEST_F(SequencerTest, close_and_later_changes_of_its_instances_wait_for_the_queued_inputs_of_its_session) {
+  sequencer.set_input_count_max(1);
+  const CloseCommand close{1, 1};
+  const DetachCommand detach{1, 1};
+  const CloseCommand other_close{2, 1};
+  EXPECT_EQ(seal_commands({make_tap(1, 2), make_tap(1, 3), close, detach, other_close}),
+            encode_commands({make_tap(1, 2), other_close}));
+  EXPECT_EQ(seal_commands({}), encode_commands({make_tap(1, 3), close, detach}));
+  EXPECT_EQ(sequencer.get_queued_size(), 0U);
+}
+
+TEST_F(SequencerTest, close_waits_for_held_inputs_and_is_lost_with_them) {
+  sequencer.hold_inputs_through(sealed_tick + 1);
+  EXPECT_EQ(seal_commands({make_tap(1, 2), CloseCommand{1, 1}}), Bytes{});
+  sequencer.discard_last_entry();
+  EXPECT_EQ(seal_commands({}), Bytes{});
+}
+
 TEST_F(SequencerTest, repeats_a_lost_report_for_which_it_holds_inputs) {
   const AdvanceClockCommand report{1, sealed_tick + 1000};
   std::ignore = seal_commands({report});

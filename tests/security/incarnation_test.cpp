@@ -159,6 +159,13 @@ TEST_F(Incarnations, a_replaced_process_learns_it_and_cannot_end_its_successor) 
   EXPECT_FALSE(receive_messages<FrameShard>(stream, 100ms).empty());
 }
 
+TEST_F(Incarnations, edge_that_has_lost_an_epoch_to_another_edge_does_not_detach_it) {
+  OpenStream stream = open_stream(credentials, create_join(old_incarnation, 1, {}, 1), 1);
+  cluster.run_for(300ms);
+  EXPECT_GT(count_submitted<DetachCommand>(), 0U);
+  EXPECT_EQ(get_logic_statistics().instance_count, 1U);
+}
+
 TEST_F(Incarnations, a_release_detaches_the_instance_from_the_log) {
   send_message(old_stream, StreamRelease{false});
   cluster.run_for(150ms);
@@ -181,6 +188,22 @@ TEST_F(SessionClose, is_repeated_until_it_commits_and_no_detach_overtakes_it) {
   submitted_commands.clear();
   cluster.run_for(1s);
   EXPECT_EQ(count_submitted<CloseCommand>(), 0U);
+}
+
+TEST_F(SessionClose, follows_final_inputs_that_the_logic_tier_has_dropped) {
+  drop_commands<InputCommand>();
+  send_message(old_stream, FinalInputs{{{1, {input_payload, input_payload}}}, 3});
+  cluster.run_for(600ms);
+  should_drop = nullptr;
+  cluster.run_for(400ms);
+  EXPECT_EQ(get_logic_statistics().applied_input_count, 3U);
+  EXPECT_EQ(get_logic_statistics().session_count, 0U);
+}
+
+TEST_F(SessionClose, does_not_wait_forever_for_an_input_that_the_log_lacks) {
+  send_message(old_stream, FinalInputs{{{5, {input_payload}}}, 6});
+  cluster.run_for(12s);
+  EXPECT_EQ(get_logic_statistics().session_count, 0U);
 }
 
 TEST_F(SessionClose, succeeds_although_the_attach_of_its_instance_was_lost) {

@@ -29,7 +29,8 @@ class LogicScript {
   /// Applies one entry, tick_count ticks after the last.
   const TickEvents& apply_commands(const std::vector<Command>& commands, TickCount tick_count = 1) {
     records_ = encode_commands(commands);
-    return state.apply_entry({.tick = state.get_tick() + tick_count, .clock_epoch = 1, .commands = records_});
+    return state.apply_entry(
+        {.version = format_version, .tick = state.get_tick() + tick_count, .clock_epoch = 1, .commands = records_});
   }
 
   void apply_empty_entries(std::uint64_t entry_count) {
@@ -51,6 +52,7 @@ class LogicScript {
 
   MarkerGame game;
   LogicState state;
+  FormatVersion format_version = tick_entry_version;  ///< Of the next entries.
 
  private:
   Bytes records_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "client/sites/site_selector.h"
 #include "imaging/eyes.h"
 #include "imaging/frame_views.h"
@@ -52,6 +54,8 @@ struct ClientSettings {
   /// It links the client's datagrams, so a device leaves it empty. See journal/unlinkable-datagrams.md.
   std::optional<std::uint32_t> routing_tag;
   std::optional<Eyes> eyes;  ///< Valid ones, for a stereo session.
+  /// Reads the device's wall clock. See RenewalClocks. The default stands for a device without one.
+  std::function<std::int64_t()> read_unix_time_s = [] { return 0; };
 
   [[nodiscard]] FrameViews get_views() const { return {frame_format, count_views(eyes)}; }
 };

@@ -16,8 +16,11 @@ std::size_t SimilarityGate::get_motion_radius() const {
 }
 
 void SimilarityGate::compare_state(const FrameHeader& source, const FrameHeader& twin) {
+  // An edge of an earlier release sends no records_hash.
+  const bool are_records_equal =
+      source.records_hash == twin.records_hash || source.records_hash == 0 || twin.records_hash == 0;
   const bool is_equal = source.state_hash == twin.state_hash && source.input_sequence == twin.input_sequence &&
-                        source.input_digest == twin.input_digest;
+                        source.input_digest == twin.input_digest && are_records_equal;
   if (source.state_tick == twin.state_tick && !is_equal && !divergent_tick_) {
     divergent_tick_ = source.state_tick;
     transition_.reset();

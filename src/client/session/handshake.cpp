@@ -19,6 +19,14 @@ std::optional<OutageReason> find_mismatch(const ClientSettings& settings, const 
   return std::nullopt;
 }
 
+void add_renewal_clocks(TimePoint now, const ClientContext& context, HandshakeRequest& request) {
+  request.renewal_clocks = {context.timeline.get_clock_epoch(), context.settings.read_unix_time_s()};
+  if (context.timeline.is_started() && !request.renewal_cookie) {
+    const Tick arrival_tick = context.timeline.get_current_tick(now + context.session.get_reply_round_trip() / 2);
+    request.renewal_cookie = {get_tick_duration(static_cast<std::int64_t>(arrival_tick)), tick_time_cookie_value};
+  }
+}
+
 }  // namespace
 
 void send_handshake(TimePoint now, ClientContext& context, const Candidate& destination, HandshakeRequest request) {
@@ -34,9 +42,8 @@ void send_handshake(TimePoint now, ClientContext& context, const Candidate& dest
   if (!request.attach && !request.close && !request.rollback_missed_count) {
     context.session.record_probe(now);
     // The uplink may still work. Each probe renews, since the client cannot tell which edges run.
-    if (context.session.is_reply_overdue(now) && context.timeline.is_started() && !request.renewal_cookie) {
-      const Tick arrival_tick = context.timeline.get_current_tick(now + context.session.get_reply_round_trip() / 2);
-      request.renewal_cookie = {get_tick_duration(static_cast<std::int64_t>(arrival_tick)), tick_time_cookie_value};
+    if (context.session.is_reply_overdue(now)) {
+      add_renewal_clocks(now, context, request);
     }
   }
   for (const auto& [address, tag] : context.addresses.select_routes(now, destination.site, destination.tag)) {

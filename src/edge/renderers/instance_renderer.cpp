@@ -45,16 +45,17 @@ void InstanceRenderer::add_eyes(Scene& scene) const {
   }
 }
 
-void InstanceRenderer::advance(Scene scene) {
+void InstanceRenderer::advance(Scene scene, const RecordSetPointer& records) {
   add_eyes(scene);
   if (inline_renderer_) {
     inline_renderer_->advance(scene);
   } else {
-    slot_->queue_advance(scene);
+    slot_->queue_advance(scene, records);
   }
 }
 
-void InstanceRenderer::submit_frame(TimePoint now, Scene scene, const FrameHeader& header, FrameNeeds needs) {
+void InstanceRenderer::submit_frame(TimePoint now, Scene scene, const RecordSetPointer& records,
+                                    const FrameHeader& header, FrameNeeds needs) {
   add_eyes(scene);
   if (!inline_renderer_) {
     context_.encoding_pacer.record_submission(now);
@@ -63,7 +64,7 @@ void InstanceRenderer::submit_frame(TimePoint now, Scene scene, const FrameHeade
     record_.backlog = backlog;
     FrameCredit credit = FrameCredit::one;
     record_.frame_credit.compare_exchange_strong(credit, FrameCredit::none);
-    slot_->queue_frame(now, scene, header, needs);
+    slot_->queue_frame(now, scene, header, needs, records);
     return;
   }
   const FrameFormat format = scene.get_frame_format(context_.game.get_profile().frame_format);

@@ -30,15 +30,16 @@ class InstanceRenderer {
   [[nodiscard]] bool poll_readiness() { return inline_renderer_ ? inline_renderer_->is_ready() : try_attach_slot(); }
   /// False while the renderer is behind with its scenes.
   [[nodiscard]] bool can_advance() const { return inline_renderer_ || slot_->can_queue_scene(); }
-  /// It and submit_frame() set Scene::eyes.
-  void advance(Scene scene);
+  /// It and submit_frame() set Scene::eyes. records owns scene.records, and may be null without any.
+  void advance(Scene scene, const RecordSetPointer& records);
   [[nodiscard]] bool are_buffers_full() const { return in_flight_count_ == frames_in_flight_max; }
   /// True if a further frame leaves a buffer, and room in the queue, for the next tick.
   [[nodiscard]] bool has_spare_buffer() const { return in_flight_count_ + 1U < frames_in_flight_max && can_advance(); }
   /// Returns false if the renderer cannot take another live tick yet.
   [[nodiscard]] bool can_accept_tick() const { return !are_buffers_full() && can_advance(); }
   /// take_completed_frame() returns header with the image.
-  void submit_frame(TimePoint now, Scene scene, const FrameHeader& header, FrameNeeds needs);
+  void submit_frame(TimePoint now, Scene scene, const RecordSetPointer& records, const FrameHeader& header,
+                    FrameNeeds needs);
   [[nodiscard]] std::optional<CompletedFrame> take_completed_frame(TimePoint now);
 
  private:

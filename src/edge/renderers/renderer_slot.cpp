@@ -53,17 +53,10 @@ bool RendererSlot::can_queue_scene() const {
   return scenes_.size() < queued_scene_count_max;
 }
 
-void RendererSlot::queue_scene(const Scene& scene, bool is_frame) {
-  QueuedScene copy{scene, *scene.avatar, {}, is_frame};
+void RendererSlot::queue_scene(const Scene& scene, bool is_frame, RecordSetPointer records) {
+  QueuedScene copy{scene, *scene.avatar, {}, is_frame, std::move(records)};
   copy.scene.avatar = nullptr;
   copy.scene.entities = {};
-  if (!scene.records.empty()) {
-    if (!records_ || records_->get_hash() != scene.records_hash) {
-      records_ = std::make_shared<RecordSet>(scene.records);
-    }
-    copy.records = records_;
-    copy.scene.records = records_->get_records();
-  }
   copy.entities.reserve(scene.entities.size());
   for (const Entity* entity : scene.entities) {
     copy.entities.push_back(*entity);
@@ -76,11 +69,12 @@ void RendererSlot::queue_scene(const Scene& scene, bool is_frame) {
   wake_driver_();
 }
 
-void RendererSlot::queue_advance(const Scene& scene) {
-  queue_scene(scene, false);
+void RendererSlot::queue_advance(const Scene& scene, RecordSetPointer records) {
+  queue_scene(scene, false, std::move(records));
 }
 
-void RendererSlot::queue_frame(TimePoint now, const Scene& scene, const FrameHeader& header, FrameNeeds needs) {
+void RendererSlot::queue_frame(TimePoint now, const Scene& scene, const FrameHeader& header, FrameNeeds needs,
+                               RecordSetPointer records) {
   {
     const std::scoped_lock lock(mutex_);
     FrameBuffer& buffer = buffers_[queued_count_++ % buffers_.size()];
@@ -88,7 +82,7 @@ void RendererSlot::queue_frame(TimePoint now, const Scene& scene, const FrameHea
     buffer.needs = needs;
     buffer.submission_time = now;
   }
-  queue_scene(scene, true);
+  queue_scene(scene, true, std::move(records));
 }
 
 std::optional<CompletedFrame> RendererSlot::take_completed_frame() {

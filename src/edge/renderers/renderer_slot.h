@@ -25,7 +25,7 @@ struct QueuedScene {
   Entity avatar;
   std::vector<Entity> entities;
   bool is_frame = false;
-  std::shared_ptr<const RecordSet> records;  ///< Owns scene.records.
+  RecordSetPointer records;  ///< Owns scene.records.
 };
 
 /// What one pooled renderer's thread, its worker and the RendererPool share: the state, the queue of scenes and the
@@ -51,9 +51,11 @@ class RendererSlot final : public RendererListener {
   void attach_worker(Callback wake_worker);
   void detach_worker() { attach_worker(nullptr); }
   [[nodiscard]] bool can_queue_scene() const;
-  void queue_advance(const Scene& scene);
+  /// records owns scene.records, and may be null without any.
+  void queue_advance(const Scene& scene, RecordSetPointer records = nullptr);
   /// Requires fewer than frames_in_flight_max frames that take_completed_frame() has yet to return.
-  void queue_frame(TimePoint now, const Scene& scene, const FrameHeader& header, FrameNeeds needs);
+  void queue_frame(TimePoint now, const Scene& scene, const FrameHeader& header, FrameNeeds needs,
+                   RecordSetPointer records = nullptr);
   /// The image is valid until the next queue_frame(). Throws std::runtime_error if the renderer has failed.
   [[nodiscard]] std::optional<CompletedFrame> take_completed_frame();
 
@@ -84,7 +86,7 @@ class RendererSlot final : public RendererListener {
     Bytes cosmetic_mask;
   };
 
-  void queue_scene(const Scene& scene, bool is_frame);
+  void queue_scene(const Scene& scene, bool is_frame, RecordSetPointer records);
   void change_state(SlotState state);
   /// Requires the lock.
   void record_failure(std::string_view message);
@@ -96,7 +98,6 @@ class RendererSlot final : public RendererListener {
   SlotStatus status_;
   std::string failure_message_;
   std::deque<QueuedScene> scenes_;
-  std::shared_ptr<const RecordSet> records_;  ///< Of the last scene that had any. Only the worker uses it.
   std::array<FrameBuffer, frames_in_flight_max> buffers_;
   /// The frames that have reached each stage. A frame's number, modulo their count, selects its buffer.
   std::size_t queued_count_ = 0;

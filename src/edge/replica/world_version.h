@@ -30,7 +30,7 @@ struct SessionView : InputProgress {
   void add_account(Scene& scene) const {
     scene.account_id = account_id;
     scene.records = records ? records->get_records() : std::span<const SceneRecord>();
-    scene.records_hash = records ? records->get_hash() : 0;
+    scene.records_hash = records ? records->get_digest() : 0;
   }
 };
 

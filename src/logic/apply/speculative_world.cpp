@@ -87,6 +87,8 @@ void SpeculativeWorld::put_entity(const Entity& entity) {
   } else if (!is_avatar(entity.id)) {
     writes_.push_back({.kind = WriteKind::create_entity, .entity = entity});
   } else {
+    // The result depends on the entry's format, which only the serial run knows.
+    is_abandoned_ = true;
     return;
   }
   write_entity(entity.id, entity);

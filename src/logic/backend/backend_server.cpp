@@ -35,16 +35,45 @@ void BackendServer::add_operation(TimePoint now, BackendOperation operation, Res
     callback({.error = BackendError::unavailable});
     return;
   }
-  request_id_ = extend_hash(request_id_, 0);
-  const Command command = BackendCommand{request_id_, get_outbox().get_end().get_branch_id(), std::move(operation)};
-  operations_.push_back({request_id_, encode_message(command), std::move(callback), now + backend_request_timeout});
-  operation_size_ += operations_.back().record.size();
+  PendingOperation& pending = operations_.emplace_back(
+      PendingOperation{.callback = std::move(callback), .deadline = now + backend_request_timeout});
+  if (auto* batch = std::get_if<CommandBatch>(&operation);
+      batch != nullptr && check_batch(*batch).error != BackendError::none) {
+    pending.size = encode_message(*batch).size();
+    pending.withheld_batch = std::move(*batch);
+    operation = EventAcknowledgement{};
+  }
+  set_command(pending, get_outbox().get_end().get_branch_id(), std::move(operation));
+  pending.size += pending.record.size();
+  operation_size_ += pending.size;
+}
+
+void BackendServer::set_command(PendingOperation& operation, std::uint64_t branch_id, BackendOperation content) {
+  operation.request_id = request_id_ = extend_hash(request_id_, 0);
+  operation.record = encode_message(Command(BackendCommand{request_id_, branch_id, std::move(content)}));
+  operation.submit_time = distant_past;
+}
+
+void BackendServer::decide_batch(PendingOperation& operation, const BackendResult& barrier_result) {
+  BackendResult result = check_batch(*operation.withheld_batch);
+  if (result.error == BackendError::none) {
+    set_command(operation, barrier_result.branch_id, *std::exchange(operation.withheld_batch, std::nullopt));
+    return;
+  }
+  result.tick = barrier_result.tick;
+  result.branch_id = barrier_result.branch_id;
+  operation.result = std::move(result);
 }
 
 void BackendServer::add_results(const TickEvents& events) {
   for (const auto& [request_id, result] : events.backend_results) {
     const auto operation = std::ranges::find(operations_, request_id, &PendingOperation::request_id);
-    if (operation != operations_.end() && !operation->result) {
+    if (operation == operations_.end() || operation->result) {
+      continue;
+    }
+    if (operation->withheld_batch && result.error == BackendError::none) {
+      decide_batch(*operation, result);
+    } else {
       operation->result = result;
     }
   }
@@ -62,7 +91,7 @@ Bytes BackendServer::serve_requests(TimePoint now, bool is_enabled, Tick confirm
   operations_.remove_if([&](PendingOperation& operation) {
     std::optional<BackendResult> result = find_result(now, operation, rejected_tick);
     if (result) {
-      operation_size_ -= operation.record.size();
+      operation_size_ -= operation.size;
       operation.callback(std::move(*result));
     }
     return result.has_value();

@@ -11,6 +11,9 @@ namespace twinrender {
 inline constexpr Duration backend_request_timeout = 2s;
 
 /// A node's pending requests of backends. Like the feed, it reveals only what a quorum of the voters has computed too.
+///
+/// It repeats a command until it has the result, so copies may reach the log after the reply. A refusal is final
+/// nevertheless, because a batch enters the log only once this node's state would accept it.
 class BackendServer {
  public:
   /// seed must differ between nodes, and between the starts of one node.
@@ -33,6 +36,9 @@ class BackendServer {
     TimePoint deadline;
     TimePoint submit_time = distant_past;
     std::optional<BackendResult> result;  ///< Unconfirmed.
+    /// A batch that the state would refuse, perhaps because it lags. record is then a read barrier.
+    std::optional<CommandBatch> withheld_batch;
+    std::size_t size = 0;  ///< Its share of operation_size_.
   };
 
   enum class Barrier : std::uint8_t { absent, pending, passed, failed };
@@ -44,6 +50,13 @@ class BackendServer {
   };
 
   void add_operation(TimePoint now, BackendOperation operation, ResultCallback callback);
+  /// Gives operation a new request_id and record, which is due at once.
+  void set_command(PendingOperation& operation, std::uint64_t branch_id, BackendOperation content);
+  /// Refuses or submits operation's withheld_batch, for the result of its barrier.
+  void decide_batch(PendingOperation& operation, const BackendResult& barrier_result);
+  [[nodiscard]] BackendResult check_batch(const CommandBatch& batch) const {
+    return state_.get_backend().producers.check_batch(batch, state_.get_format_version());
+  }
   [[nodiscard]] std::optional<BackendResult> find_result(TimePoint now, PendingOperation& operation,
                                                          Tick rejected_tick) const;
   [[nodiscard]] std::optional<EventPage> find_page(TimePoint now, PendingQuery& query);

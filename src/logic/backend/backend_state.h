@@ -18,8 +18,9 @@ struct BackendState {
   LoginTable logins;
 
   /// Returns 0 for a world that uses none of this, whose hash is therefore that of earlier releases.
-  [[nodiscard]] std::uint64_t get_hash() const {
-    const std::array parts{records.get_hash(), outbox.get_hash(), producers.get_command_count(), logins.get_hash()};
+  [[nodiscard]] std::uint64_t get_hash(FormatVersion format_version) const {
+    const std::array parts{records.get_hash(format_version), outbox.get_hash(), producers.get_command_count(),
+                           logins.get_hash()};
     return parts == decltype(parts){} ? 0 : std::accumulate(parts.begin(), parts.end(), std::uint64_t{0}, extend_hash);
   }
 
@@ -46,7 +47,8 @@ struct BackendState {
   }
   [[nodiscard]] std::size_t estimate_snapshot_size() const {
     constexpr std::size_t record_overhead_size = 24;
-    return outbox.get_size() + records.get_data_size() + records.get_record_count() * record_overhead_size;
+    return producers.estimate_snapshot_size() + outbox.get_size() + records.get_data_size() +
+           records.get_record_count() * record_overhead_size;
   }
 };
 

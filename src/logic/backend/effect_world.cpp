@@ -10,12 +10,12 @@ bool CallEffects::is_current(const BackendState& state) const {
                              [&](const auto& read) { return state.records.get_version(read.first) == read.second; });
 }
 
-void CallEffects::apply_changes(BackendState& state, Tick tick) {
+void CallEffects::apply_changes(BackendState& state, Tick tick, FormatVersion format_version) {
   for (auto& [id, data] : record_changes) {
     state.records.store_record(id, std::move(data));
   }
   for (const Bytes& payload : events) {
-    state.outbox.append_event({tick, payload});
+    state.outbox.append_event({tick, payload}, format_version);
   }
   state.outbox.count_refused_events(refused_event_count);
   for (const SessionId session_id : closed_session_ids) {

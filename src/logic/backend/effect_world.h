@@ -21,7 +21,7 @@ struct CallEffects {
   /// Returns whether the call would have got the same results from state. It may return false although it would.
   [[nodiscard]] bool is_current(const BackendState& state) const;
   /// Moves the changes to state.
-  void apply_changes(BackendState& state, Tick tick);
+  void apply_changes(BackendState& state, Tick tick, FormatVersion format_version);
 };
 
 /// Implements World's functions for accounts, records and events. It only reads the BackendState and buffers every

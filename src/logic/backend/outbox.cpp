@@ -4,7 +4,7 @@
 
 namespace twinrender {
 
-void Outbox::append_event(const OutboxEvent& event) {
+void Outbox::append_event(const OutboxEvent& event, FormatVersion format_version) {
   const std::uint64_t chunk_id = header_.end.sequence++ / chunk_event_count;
   Chunk* chunk = chunks_.find(chunk_id);
   chunk = chunk != nullptr ? chunk : &chunks_.insert({chunk_id});
@@ -12,6 +12,9 @@ void Outbox::append_event(const OutboxEvent& event) {
   chunk->size += get_event_size(event.payload);
   size_ += get_event_size(event.payload);
   header_.event_hash = extend_hash(extend_hash(header_.event_hash, event.tick), hash_bytes(event.payload));
+  if (format_version >= 9) {
+    header_.event_hash = extend_hash(header_.event_hash, event.payload.size());
+  }
 }
 
 void Outbox::acknowledge_events(std::uint64_t last_sequence) {

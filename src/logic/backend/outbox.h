@@ -21,7 +21,7 @@ class Outbox {
   /// Returns what an event counts toward outbox_size_max.
   [[nodiscard]] static std::size_t get_event_size(ByteView payload) { return payload.size() + event_overhead_size; }
   [[nodiscard]] bool has_room(std::size_t size) const { return size_ + size <= outbox_size_max; }
-  void append_event(const OutboxEvent& event);
+  void append_event(const OutboxEvent& event, FormatVersion format_version);
   void count_refused_events(std::size_t count) { header_.refused_event_count += count; }
   /// Discards the events up to last_sequence, or all if it is beyond them.
   void acknowledge_events(std::uint64_t last_sequence);

@@ -57,7 +57,10 @@ void RecordStore::store_record(RecordId id, std::optional<Bytes> data) {
 
 void RecordStore::update_totals(AccountId owner_id, const StoredRecord& record, int sign) {
   const auto factor = static_cast<std::uint64_t>(sign);
-  hash_ += factor * extend_hash(hash_record({record.key, record.data}), owner_id);
+  const std::uint64_t data_hash = hash_bytes(record.data);
+  hash_ += factor *
+           extend_hash(extend_hash(extend_hash(extend_hash(0, owner_id), record.key), record.data.size()), data_hash);
+  format_8_hash_ += factor * extend_hash(hash_record(record.key, data_hash), owner_id);
   record_count_ += factor;
   data_size_ += factor * record.data.size();
 }

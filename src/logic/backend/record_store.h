@@ -35,7 +35,9 @@ class RecordStore {
   void begin_tick() { changes_.clear(); }
 
   /// It is 0 without records, and does not depend on the order of the changes.
-  [[nodiscard]] std::uint64_t get_hash() const { return hash_; }
+  [[nodiscard]] std::uint64_t get_hash(FormatVersion format_version) const {
+    return format_version >= 9 ? hash_ : format_8_hash_;
+  }
   [[nodiscard]] std::size_t get_record_count() const { return record_count_; }
   [[nodiscard]] std::size_t get_data_size() const { return data_size_; }
 
@@ -66,6 +68,8 @@ class RecordStore {
   std::vector<RecordId> changes_;
   std::uint64_t last_version_ = 1;
   std::uint64_t hash_ = 0;
+  /// Both hashes are always current, so that the activation of a format need not visit the records.
+  std::uint64_t format_8_hash_ = 0;
   std::size_t record_count_ = 0;
   std::size_t data_size_ = 0;
 };

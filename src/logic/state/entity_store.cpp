@@ -53,10 +53,12 @@ void EntityStore::discard_moves(TaskPool* pool) {
   moves_.clear();
 }
 
-void EntityStore::put_entity(const Entity& entity) {
-  if (!is_avatar(entity.id) || find_entity(entity.id) != nullptr) {
-    store_entity(entity);
+bool EntityStore::put_entity(const Entity& entity) {
+  if (is_avatar(entity.id) && find_entity(entity.id) == nullptr) {
+    return false;
   }
+  store_entity(entity);
+  return true;
 }
 
 void EntityStore::remove_entity(EntityId id) {

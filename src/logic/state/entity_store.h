@@ -45,8 +45,8 @@ class EntityStore {
   std::size_t collect_nearest(const NearestQuery& query, std::vector<NearbyEntity>& result) const;
   /// Makes all const functions thread-safe until the next change.
   void prepare_concurrent_reads() const;
-  /// Ignores an avatar that has no session.
-  void put_entity(const Entity& entity);
+  /// Returns false, without an effect, for an avatar that has no session.
+  bool put_entity(const Entity& entity);
   /// Also cancels the entity's timer.
   void remove_entity(EntityId id);
   void set_timer(EntityId id, api::Tick tick);

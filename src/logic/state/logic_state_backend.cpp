@@ -16,7 +16,7 @@ void LogicState::apply_command(const BackendCommand& command) {
 
 BackendResult LogicState::apply_operation(const CommandBatch& batch) {
   RulesWorld world = get_world();
-  return backend_.producers.apply_batch(batch, get_tick(), [&](ByteView payload) {
+  return backend_.producers.apply_batch(batch, get_tick(), format_version_, [&](ByteView payload) {
     world.try_call("apply_backend_command", 0, [&] { logic_->apply_backend_command(world, batch.producer, payload); });
   });
 }
@@ -48,6 +48,15 @@ bool LogicState::can_open_session(const AttachCommand& command) const {
       backend_.logins.is_new_login(command) && sessions_.get_closing_tick_max(command.session_id) < get_tick();
   return command.join_payload && !backend_.logins.is_revoked(command.session_id) &&
          (is_new_login || sessions_.can_open(command.session_id, command.request_tick));
+}
+
+bool LogicState::is_join_premature(const AttachCommand& command, const Session* session) const {
+  if (!command.join_payload || backend_.logins.is_revoked(command.session_id)) {
+    return false;
+  }
+  return session != nullptr
+             ? backend_.logins.is_closing(session->id) && session->incarnation_id != command.incarnation_id
+             : backend_.logins.is_new_login(command) && !can_open_session(command);
 }
 
 }  // namespace twinrender

@@ -17,12 +17,13 @@ std::optional<std::string> LogicState::find_restore_refusal(const Backup& backup
   if (backup.game_name != profile_.name) {
     return fmt::format("the backup is of game \"{}\", and this cluster runs \"{}\"", backup.game_name, profile_.name);
   }
+  // Before the first entry the format and the rules are undecided, and the entry that completes the restore checks
+  // them.
   if (const FormatVersion version = read_snapshot_format(backup.snapshot.copy_bytes(0, snapshot_prefix_size));
-      version > format_version_) {
+      version > (rules_version_ != 0 ? format_version_ : tick_entry_version)) {
     return fmt::format("the backup has format_version={}, and this cluster runs {}; activate that format first",
                        version, format_version_);
   }
-  // Before the first entry the rules are undecided, and the entry that completes the restore checks them.
   if (rules_version_ != 0 && backup.rules_version > rules_version_) {
     return fmt::format("the backup has rules_version={}, and this cluster runs {}; roll out those rules first",
                        backup.rules_version, rules_version_);
@@ -53,7 +54,9 @@ bool LogicState::try_migrate_rules(RulesVersion version, Tick tick) {
   if (!backend_.outbox.get_end().branches.empty()) {
     backend_.outbox.start_branch(tick);
   }
-  const bool is_migrated = try_migrate_world(get_world(), rules_version_, version);
+  // The log holds the result, so the backup's format need not bind the rules.
+  const bool is_migrated =
+      try_migrate_world({entities_, backend_, rule_failures_, tick_entry_version}, rules_version_, version);
   entities_.begin_tick(own_tick);
   rules_version_ = is_migrated ? version : rules_version_;
   return is_migrated;
@@ -118,8 +121,8 @@ void LogicState::replace_world(const CompletedRestore& restore) {
     restored.backend_.outbox.inherit_first_branch(backend_.outbox);
     restored.backend_.outbox.start_branch(extend_hash(end.get_branch_id(), get_tick()));
   }
-  if (!try_migrate_world({restored.entities_, restored.backend_, rule_failures_}, restored.rules_version_,
-                         rules_version_)) {
+  if (!try_migrate_world({restored.entities_, restored.backend_, rule_failures_, format_version_},
+                         restored.rules_version_, rules_version_)) {
     return;
   }
   // After the exchange of the tables, restored has those of the replaced world.
@@ -143,6 +146,10 @@ void LogicState::replace_world(const CompletedRestore& restore) {
   std::ranges::copy_if(restored.ancestor_ids_, std::back_inserter(ancestor_ids_),
                        [&](ClusterId id) { return std::ranges::count(ancestor_ids_, id) == 0; });
   restore_buffer_.last_restore_tick = get_tick();
+  if (format_version_ >= 9) {
+    // A client may have displayed such a join, and would not notice that a copy of it has opened another session.
+    refused_joins_.refuse_requests_before(get_tick());
+  }
   history_id_.add_restore({get_tick(), backup->cluster_id, restored_tick},
                           has_version_7_ ? restored.history_id_ : HistoryId{});
   events_.is_world_replaced = true;

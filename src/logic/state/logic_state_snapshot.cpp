@@ -68,6 +68,9 @@ LogicState::SnapshotHeader LogicState::create_snapshot_header(bool is_backup) co
   header.start.append_bytes(std::exchange(fields, {}));
   writer(history_id_.restore_tick, history_id_.backup_cluster_id, history_id_.backup_tick);
   writer(history_id_.earlier_restores, previous_epoch_end_tick_);
+  if (format_version_ >= 9) {
+    refused_joins_.save(writer);
+  }
   header.end = std::move(fields);
   return header;
 }
@@ -198,6 +201,10 @@ std::uint32_t LogicState::read_snapshot_header(WireReader& reader) {
   previous_epoch_end_tick_ = 0;
   if (version >= 6) {
     reader(history_id_.earlier_restores, previous_epoch_end_tick_);
+  }
+  refused_joins_ = {};
+  if (format_version_ >= 9) {
+    refused_joins_.load(reader);
   }
   return version;
 }

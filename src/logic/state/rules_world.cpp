@@ -1,6 +1,15 @@
 #include "logic/state/rules_world.h"
 
+#include <stdexcept>
+
 namespace twinrender {
+
+void RulesWorld::put_entity(const Entity& entity) {
+  if (!entities_.put_entity(entity) && format_version_ >= 9 && opening_session_id_ != SessionId(entity.id)) {
+    throw std::invalid_argument(
+        fmt::format("put_entity() got id={}, which lacks game_entity_bit and is no open session's", entity.id));
+  }
+}
 
 void RulesWorld::record_failure(const char* function_name, EntityId id, std::string_view message) {
   // The message may hold a player's bytes.

@@ -10,8 +10,13 @@ namespace twinrender {
 class RulesWorld final : public EffectWorld {
  public:
   /// A trial reads backend, and discards its changes of it.
-  RulesWorld(EntityStore& entities, BackendState& backend, RuleFailures& failures, bool is_trial = false)
-      : entities_(entities), backend_(backend), failures_(failures), is_trial_(is_trial) {
+  RulesWorld(EntityStore& entities, BackendState& backend, RuleFailures& failures, FormatVersion format_version,
+             bool is_trial = false)
+      : entities_(entities),
+        backend_(backend),
+        failures_(failures),
+        format_version_(format_version),
+        is_trial_(is_trial) {
     set_backend(backend);
   }
 
@@ -25,9 +30,12 @@ class RulesWorld final : public EffectWorld {
                                                                      std::size_t count_max) const override {
     return entities_.find_nearest_at_tick_start({center, range_cm, count_max});
   }
-  void put_entity(const Entity& entity) override { entities_.put_entity(entity); }
+  void put_entity(const Entity& entity) override;
   void remove_entity(EntityId id) override { entities_.remove_entity(id); }
   void set_timer(EntityId id, api::Tick tick) override { entities_.set_timer(id, tick); }
+
+  /// Names the session whose avatar the next call will return.
+  void set_opening_session(SessionId session_id) { opening_session_id_ = session_id; }
 
   /// Runs call, which calls function_name of the rules for id. If that throws, it undoes the changes and returns false.
   /// A replica on which only its own call throws has diverged.
@@ -55,7 +63,7 @@ class RulesWorld final : public EffectWorld {
   [[nodiscard]] const BackendState& get_backend() const { return backend_; }
   void apply_effects(CallEffects effects) {
     if (!is_trial_) {
-      effects.apply_changes(backend_, get_tick());
+      effects.apply_changes(backend_, get_tick(), format_version_);
     }
   }
 
@@ -65,7 +73,9 @@ class RulesWorld final : public EffectWorld {
   EntityStore& entities_;
   BackendState& backend_;
   RuleFailures& failures_;
+  FormatVersion format_version_;
   bool is_trial_;
+  std::optional<SessionId> opening_session_id_;
 };
 
 }  // namespace twinrender
