@@ -148,9 +148,9 @@ class Core {
 
   [[nodiscard]] std::uint32_t get_key_id() const { return credentials_.token.key_id; }
 
-  [[nodiscard]] val create_ice_parameters() const {
+  [[nodiscard]] val create_ice_parameters(const std::string& ip, std::uint16_t port) const {
     BrowserRandom random;
-    const IceCredentials ice = create_ice_credentials(credentials_, random);
+    const IceCredentials ice = create_ice_credentials(credentials_, find_numeric_address({ip, port}), random);
     return create_object({{"usernameFragment", val(ice.username_fragment)}, {"password", val(ice.password)}});
   }
 

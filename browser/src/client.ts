@@ -90,7 +90,7 @@ export class Client {
     this.#decoders = new Decoders(this.#core, decoderWorker, () => this.#process());
     this.#transport = new Transport(
       (ip, port, handlers) => {
-        const edge = { ip, port, fingerprint: this.#getFingerprint(), ...this.#core.createIceParameters() };
+        const edge = { ip, port, fingerprint: this.#getFingerprint(), ...this.#core.createIceParameters(ip, port) };
         return new DataChannel(edge, certificate, handlers);
       },
       (datagram) => {

@@ -20,7 +20,7 @@ export interface Core {
   connect(settings: Settings, credentials: string, joinPayload: Uint8Array, hasSurfaces: boolean): void;
   setCredentials(credentials: string): void;
   getKeyId(): number;
-  createIceParameters(): IceParameters;
+  createIceParameters(ip: string, port: number): IceParameters;
   receiveDatagram(datagram: Uint8Array): void;
   /** Returns the time at which to call it again. */
   process(): number;

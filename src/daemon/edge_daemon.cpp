@@ -64,15 +64,16 @@ EdgeSettings make_settings(const ClusterConfig& cluster, const EdgeConfig& confi
 }
 
 /// Also starts gateway, which shares the workers' port, unless the edge refuses browsers.
-std::deque<WorkerLoop> open_workers(const EdgeConfig& config, const NodeHooks& hooks,
-                                    const std::vector<TokenKey>& token_keys, std::optional<GatewayThread>& gateway) {
+std::deque<WorkerLoop> open_workers(const EdgeConfig& config, const NodeHooks& hooks, const EdgeSettings& settings,
+                                    std::optional<GatewayThread>& gateway) {
   std::deque<WorkerLoop> workers;
   const bool has_gateway = config.max_browser_connections > 0;
   std::vector<std::unique_ptr<UdpSocket>> sockets = UdpSocket::open_group(
       resolve_own_address(config.get_bind_address()), config.settings.worker_count, config.udp, has_gateway);
   if (has_gateway) {
     raise_descriptor_limit();
-    gateway.emplace(std::move(sockets.back()), config.max_browser_connections, token_keys);
+    gateway.emplace(std::move(sockets.back()), config.max_browser_connections, settings.token_keys,
+                    settings.site.address);
     // Below the workers, so that a flood of the gateway takes no core from them. They log a refusal.
     if (config.realtime_priority > 1) {
       gateway->set_realtime_priority(config.realtime_priority - 1);
@@ -110,7 +111,7 @@ class EdgeDaemon {
         log_(json{{"site_id", settings_.site.id}}),
         hooks_(extension({cluster, &config, local_node_, log_})),
         signals_(local_node_.io_context),
-        workers_(open_workers(config, hooks_, settings_.token_keys, gateway_)),
+        workers_(open_workers(config, hooks_, settings_, gateway_)),
         feed_network_(local_node_, log_),
         node_(Clock::now(), settings_, *game, get_senders(workers_), feed_network_, random_),
         report_time_(Clock::now() + report_interval),

@@ -3,12 +3,37 @@
 #include <algorithm>
 #include <cstring>
 
+#include "gateway/network_order.h"
+
 namespace twinrender {
 namespace {
 
 /// It bounds only the datagrams of the handshake.
 constexpr long handshake_mtu = 1200;
 constexpr std::size_t record_size_max = 2048;
+constexpr std::size_t record_header_size = 13;
+/// The explicit nonce and the tag of AES-GCM.
+constexpr std::size_t encryption_overhead_size = 8 + 16;
+
+/// Returns the first record of datagram, or an empty view if it is truncated.
+ByteView get_first_record(ByteView datagram) {
+  if (datagram.size() < record_header_size) {
+    return {};
+  }
+  const std::size_t size = record_header_size + load_big_endian<std::uint16_t>(datagram, record_header_size - 2);
+  return datagram.first(size <= datagram.size() ? size : 0);
+}
+
+/// OpenSSL ends the connection at an encrypted record without room for its nonce and tag, before any authentication.
+/// After a header with another version, it parses that record's body as further records.
+bool is_acceptable_record(ByteView record, bool is_established) {
+  if (load_big_endian<std::uint16_t>(record, 3) == 0) {
+    return !is_established;
+  }
+  const std::size_t body_size = record.size() - record_header_size;
+  return load_big_endian<std::uint16_t>(record, 1) == DTLS1_2_VERSION && body_size >= encryption_overhead_size &&
+         body_size <= encryption_overhead_size + record_size_max;
+}
 
 /// OpenSSL's first timeout of 1 s would use up half of a recovery.
 unsigned get_retransmission_timeout_us(SSL* /*ssl*/, unsigned previous_timeout_us) {
@@ -69,7 +94,18 @@ DtlsSession::DtlsSession(SSL_CTX& context, DatagramWriter write_datagram)
 }
 
 void DtlsSession::handle_datagram(ByteView datagram, absl::FunctionRef<void(ByteView)> handle_record) {
-  unread_datagram_ = datagram;
+  if (datagram.empty()) {
+    read_record({}, handle_record);
+  }
+  for (ByteView record; !(record = get_first_record(datagram)).empty(); datagram = datagram.subspan(record.size())) {
+    if (is_acceptable_record(record, is_established())) {
+      read_record(record, handle_record);
+    }
+  }
+}
+
+void DtlsSession::read_record(ByteView sealed_record, absl::FunctionRef<void(ByteView)> handle_record) {
+  unread_datagram_ = sealed_record;
   std::array<std::uint8_t, record_size_max> record;
   while (!is_closed_) {
     const int size = SSL_read(ssl_.get(), record.data(), record.size());

@@ -24,7 +24,8 @@ class DtlsSession {
   DtlsSession(const DtlsSession&) = delete;
   DtlsSession& operator=(const DtlsSession&) = delete;
 
-  /// Passes each authentic record to handle_record, which may call send_record().
+  /// Passes each authentic record to handle_record, which may call send_record(). After the handshake, no other
+  /// record has an effect. An empty datagram starts the handshake of a client.
   void handle_datagram(ByteView datagram, absl::FunctionRef<void(ByteView record)> handle_record);
   /// Retransmits the handshake when OpenSSL's own clock says so.
   void handle_timeout();
@@ -36,6 +37,7 @@ class DtlsSession {
 
  private:
   static const BIO_METHOD* get_bio_method();
+  void read_record(ByteView sealed_record, absl::FunctionRef<void(ByteView record)> handle_record);
 
   DatagramWriter write_datagram_;
   ByteView unread_datagram_;

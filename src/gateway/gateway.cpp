@@ -13,6 +13,17 @@ namespace {
 /// Handshakes share a thread with the streams. They get 500 per second, after a burst of 32.
 constexpr Duration handshake_cost = 2ms;
 constexpr Duration handshake_burst = 32 * handshake_cost;
+/// The part of that burst which expired tokens leave to the others.
+constexpr Duration handshake_reserve = handshake_burst / 2;
+/// One session gets 4 per second, after a burst of 8.
+constexpr Duration session_handshake_cost =
+    Gateway::eviction_delay / static_cast<int>(Gateway::session_connection_count_max);
+constexpr Duration session_handshake_burst = 8 * session_handshake_cost;
+/// The share of a session's chunks of which each connection is sure. Its burst suffices for a new connection's set-up.
+constexpr Duration connection_chunk_cost =
+    static_cast<int>(Gateway::session_connection_count_max) * Gateway::chunk_cost;
+constexpr Duration connection_chunk_burst = 8 * connection_chunk_cost;
+constexpr int free_acknowledgement_count_max = Gateway::chunk_burst / Gateway::chunk_cost;
 /// The bytes sent per byte received, until DTLS has shown that the browser receives at its address.
 constexpr std::size_t amplification_factor_max = 3;
 
@@ -52,11 +63,44 @@ struct Gateway::Connection {
            (!sctp.is_established() && now - start_time >= handshake_timeout);
   }
 
+  [[nodiscard]] bool has_stream(TimePoint now) const {
+    return has_carried_stream && now - stream_time < eviction_delay;
+  }
+
+  /// Returns how many chunks it may send: its session's allowance, without the unused shares of the other connections.
+  [[nodiscard]] std::int64_t count_allowed_chunks(TimePoint now, const Session& session) const {
+    std::int64_t chunk_count = session.chunk_allowance.get_balance(now) / chunk_cost;
+    for (const Connection* other : session.connections) {
+      chunk_count -= other == this ? 0 : other->unused_share.get_balance(now) / connection_chunk_cost;
+    }
+    return chunk_count;
+  }
+
+  /// Returns false if packet exceeds the limit.
+  bool try_spend_chunks(TimePoint now, ByteView packet, Session& session) {
+    int chunk_count = std::max(SctpAssociation::count_chunks(packet), 1);
+    if (free_acknowledgement_count > 0 && SctpAssociation::starts_with_acknowledgement(packet)) {
+      --free_acknowledgement_count;
+      --chunk_count;
+    }
+    if (chunk_count > count_allowed_chunks(now, session)) {
+      return false;
+    }
+    unused_share.spend(now, std::min(chunk_count * connection_chunk_cost, unused_share.get_balance(now)));
+    session.chunk_allowance.spend(now, chunk_count * chunk_cost);
+    return true;
+  }
+
   IceCredentials credentials;
   TimePoint start_time;
   TimePoint receive_time;
   /// Of the edge's last stream datagram, or else start_time.
   TimePoint stream_time;
+  bool has_carried_stream = false;
+  /// The edge answers only datagrams that are sealed with a player's credentials.
+  bool has_edge_reply = false;
+  BurstAllowance unused_share{connection_chunk_burst};
+  int free_acknowledgement_count = 0;
   /// Oldest first. Each has an entry in paths_.
   std::vector<Address> addresses;
   /// The source of the handshake, and then of the last authentic record.
@@ -74,6 +118,8 @@ Gateway::Gateway(std::size_t connection_count_max, GatewayNetwork& network, Rand
       handshake_allowance_(handshake_burst) {}
 
 Gateway::~Gateway() = default;
+
+Gateway::Session::Session() : chunk_allowance(chunk_burst), handshake_allowance(session_handshake_burst) {}
 
 void Gateway::set_token_keys(std::vector<TokenKey> keys) {
   token_keys_ = std::move(keys);
@@ -108,7 +154,14 @@ bool Gateway::handle_binding_request(TimePoint now, const Address& browser, cons
       !is_authentic(request, credentials->password)) {
     return false;
   }
-  connection = connection != nullptr ? connection : open_connection(now, *credentials);
+  if (connection == nullptr) {
+    if (used_fragments_.contains(request.username_fragment) ||
+        (credentials->edge_address && !network_.is_edge_address(browser, *credentials->edge_address))) {
+      return false;
+    }
+    // Another player could otherwise end a connection by forging its source address.
+    connection = paths_.contains(browser) ? nullptr : open_connection(now, *credentials);
+  }
   if (connection == nullptr || !try_add_address(*connection, browser)) {
     ++statistics_.refused_count;
     return true;
@@ -119,45 +172,75 @@ bool Gateway::handle_binding_request(TimePoint now, const Address& browser, cons
   return true;
 }
 
+bool Gateway::has_expired(const SessionToken& token) const {
+  return network_.get_unix_time_s() >= token.expiry_unix_s;
+}
+
 Gateway::Connection* Gateway::open_connection(TimePoint now, const IceCredentials& credentials) {
-  if (handshake_allowance_.get_balance(now) < handshake_cost || !try_free_slot(now, credentials.token.session_id)) {
+  const SessionToken& token = credentials.token;
+  if (handshake_allowance_.get_balance(now) < handshake_cost + (has_expired(token) ? handshake_reserve : Duration{})) {
+    return nullptr;
+  }
+  Session& session = sessions_[token.session_id];
+  if (session.handshake_allowance.get_balance(now) < session_handshake_cost || !try_free_slot(now, token)) {
     return nullptr;
   }
   handshake_allowance_.spend(now, handshake_cost);
+  session.handshake_allowance.spend(now, session_handshake_cost);
+  used_fragments_.insert(credentials.username_fragment);
   ++statistics_.opened_count;
-  return (connections_[credentials.username_fragment] = std::make_unique<Connection>(now, *this, credentials)).get();
+  auto& connection = connections_[credentials.username_fragment] =
+      std::make_unique<Connection>(now, *this, credentials);
+  session.connections.push_back(connection.get());
+  return connection.get();
 }
 
-bool Gateway::try_free_slot(TimePoint now, SessionId session_id) {
-  std::vector<const Connection*> all;
-  std::vector<const Connection*> own;
-  for (const auto& connection : connections_ | std::views::values) {
-    all.push_back(connection.get());
-    if (connection->credentials.token.session_id == session_id) {
-      own.push_back(connection.get());
+bool Gateway::try_free_slot(TimePoint now, const SessionToken& token) {
+  std::vector<const Connection*> candidates = sessions_.at(token.session_id).connections;
+  const auto is_idle = [&](const Connection& connection) { return now - connection.stream_time >= eviction_delay; };
+  if (candidates.size() < session_connection_count_max) {
+    if (connections_.size() < connection_count_max_) {
+      return true;
+    }
+    candidates.clear();
+    const std::int64_t now_unix_s = network_.get_unix_time_s();
+    const bool is_expired = now_unix_s >= token.expiry_unix_s;
+    for (const auto& connection : connections_ | std::views::values) {
+      const bool is_other_expired = now_unix_s >= connection->credentials.token.expiry_unix_s;
+      // An expired token without a stream has no claim against a valid one.
+      if (is_other_expired && !is_expired && !connection->has_stream(now)) {
+        close_connection(*connection);
+        return true;
+      }
+      if (is_idle(*connection) && (is_other_expired || !is_expired)) {
+        candidates.push_back(connection.get());
+      }
     }
   }
-  const bool is_session_at_limit = own.size() >= session_connection_count_max;
-  if (!is_session_at_limit && all.size() < connection_count_max_) {
-    return true;
-  }
-  const Connection* victim = std::ranges::min(is_session_at_limit ? own : all, {}, &Connection::stream_time);
-  if (now - victim->stream_time < eviction_delay) {
+  const auto victim = std::ranges::min_element(
+      candidates, {}, [](const Connection* other) { return std::pair(other->has_edge_reply, other->stream_time); });
+  if (victim == candidates.end() || !is_idle(**victim)) {
     return false;
   }
-  close_connection(*victim);
+  close_connection(**victim);
   return true;
 }
 
 bool Gateway::try_add_address(Connection& connection, const Address& browser) {
   if (const auto path = paths_.find(browser); path != paths_.end()) {
-    // Another player could otherwise end a connection by forging its source address.
     return path->second.connection == &connection;
   }
+  // The records of a handshake are not authenticated, so an observer who repeats the request could take it over.
+  if (!connection.addresses.empty() && !connection.dtls.is_established()) {
+    return false;
+  }
   if (connection.addresses.size() == connection_address_count_max) {
-    const auto oldest = connection.addresses.begin() + (connection.addresses[0] == connection.current_address ? 1 : 0);
-    paths_.erase(*oldest);
-    connection.addresses.erase(oldest);
+    // A replayed request gives its address no path to the edge.
+    const auto evicted = std::ranges::min_element(connection.addresses, {}, [&](const Address& address) {
+      return std::pair(address == connection.current_address, paths_.at(address).edge != nullptr);
+    });
+    paths_.erase(*evicted);
+    connection.addresses.erase(evicted);
   }
   connection.addresses.push_back(browser);
   paths_[browser].connection = &connection;
@@ -165,6 +248,7 @@ bool Gateway::try_add_address(Connection& connection, const Address& browser) {
 }
 
 void Gateway::close_connection(const Connection& connection) {
+  std::erase(sessions_.at(connection.credentials.token.session_id).connections, &connection);
   for (const Address& address : connection.addresses) {
     paths_.erase(address);
   }
@@ -178,8 +262,8 @@ bool Gateway::handle_dtls_datagram(TimePoint now, const Address& browser, ByteVi
     return false;
   }
   Connection& connection = *path->second.connection;
-  BurstAllowance& allowance = get_chunk_allowance(connection);
-  if (allowance.get_balance(now) < chunk_cost) {
+  Session& session = sessions_.at(connection.credentials.token.session_id);
+  if (connection.count_allowed_chunks(now, session) <= 0) {
     ++statistics_.rejected_datagram_count;
     return false;
   }
@@ -195,21 +279,18 @@ bool Gateway::handle_dtls_datagram(TimePoint now, const Address& browser, ByteVi
       connection.current_address = browser;
       connection.receive_time = now;
       has_record = true;
-      is_valid = connection.sctp.handle_packet(
-          now, packet, [&](ByteView message) { relay_to_edge(browser, path->second, message); });
       // Only authentic records count, or else a forged source address could use up another player's allowance.
-      allowance.spend(now, std::max(SctpAssociation::count_chunks(packet), 1) * chunk_cost);
+      is_valid &= connection.try_spend_chunks(now, packet, session) &&
+                  connection.sctp.handle_packet(
+                      now, packet, [&](ByteView message) { relay_to_edge(browser, path->second, message); });
     });
   });
   if (!was_established) {
     connection.handle_timeout(now);
   }
+  is_valid &= has_record || !was_established || connection.dtls.is_closed();
   statistics_.rejected_datagram_count += is_valid ? 0 : 1;
-  return was_established && has_record && is_valid;
-}
-
-BurstAllowance& Gateway::get_chunk_allowance(const Connection& connection) {
-  return chunk_allowances_.try_emplace(connection.credentials.token.session_id, chunk_burst).first->second;
+  return has_record && is_valid && connection.has_stream(now);
 }
 
 void Gateway::relay_to_edge(const Address& browser, Path& path, ByteView datagram) {
@@ -223,22 +304,31 @@ void Gateway::relay_to_edge(const Address& browser, Path& path, ByteView datagra
   }
 }
 
-void Gateway::handle_edge_datagram(TimePoint now, const Address& browser, ByteView datagram) {
+bool Gateway::handle_edge_datagram(TimePoint now, const Address& browser, ByteView datagram) {
   const auto path = paths_.find(browser);
   const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
   if (path == paths_.end() || !header) {
-    return;
+    return false;
   }
   Connection& connection = *path->second.connection;
-  if (header->type == DatagramType::downlink) {
+  const bool is_stream = header->type == DatagramType::downlink;
+  if (is_stream) {
     connection.stream_time = now;
+    connection.has_carried_stream = true;
   }
-  get_chunk_allowance(connection).spend(now, -chunk_cost);
+  connection.has_edge_reply = true;
+  connection.free_acknowledgement_count =
+      std::min(connection.free_acknowledgement_count + 1, free_acknowledgement_count_max);
   connection.run_with_destination(browser, [&] { connection.sctp.send_message(datagram); });
+  return is_stream;
 }
 
 void Gateway::handle_timeout(TimePoint now) {
-  std::erase_if(chunk_allowances_, [&](const auto& entry) { return entry.second.get_balance(now) == chunk_burst; });
+  std::erase_if(sessions_, [&](const auto& entry) {
+    const Session& session = entry.second;
+    return session.connections.empty() && session.chunk_allowance.get_balance(now) == chunk_burst &&
+           session.handshake_allowance.get_balance(now) == session_handshake_burst;
+  });
   for (auto entry = connections_.begin(); entry != connections_.end();) {
     Connection& connection = *entry++->second;
     if (connection.has_ended(now)) {

@@ -100,10 +100,12 @@ class GatewayThread::Implementation final : private GatewayNetwork {
   Poller poller_;
 
  public:
-  Implementation(std::unique_ptr<UdpSocket> socket, std::size_t connection_count_max, std::vector<TokenKey> keys)
+  Implementation(std::unique_ptr<UdpSocket> socket, std::size_t connection_count_max, std::vector<TokenKey> keys,
+                 const Address& advertised_address)
       : gateway(connection_count_max, *this, random_),
         socket_(std::move(socket)),
-        edge_address_(socket_->get_local_address()) {
+        edge_address_(socket_->get_local_address()),
+        advertised_address_(advertised_address) {
     if (edge_address_.ip == get_wildcard_address(edge_address_).ip) {
       edge_address_.ip = get_loopback_address(edge_address_).ip;
     }
@@ -152,8 +154,7 @@ class GatewayThread::Implementation final : private GatewayNetwork {
         auto& path = *static_cast<LoopbackPath*>(event.data.ptr);
         const auto relay_datagram = [&](const Address& source, MutableByteView datagram) {
           if (source == edge_address_) {
-            gateway.handle_edge_datagram(now, path.browser, datagram);
-            relay_time.record_channel_datagram();
+            measure_datagram([&] { return gateway.handle_edge_datagram(now, path.browser, datagram); });
           }
         };
         path.socket.receive(relay_datagram, message_count_max);
@@ -165,15 +166,28 @@ class GatewayThread::Implementation final : private GatewayNetwork {
     }
     if (socket_events != 0) {
       const auto handle_datagram = [&](const Address& source, MutableByteView datagram) {
-        const TimePoint start_time = Clock::now();
-        if (gateway.handle_browser_datagram(now, source, datagram)) {
-          relay_time.record_channel_datagram();
-        } else {
-          relay_time.record_other_datagram(Clock::now() - start_time);
-        }
+        measure_datagram([&] { return gateway.handle_browser_datagram(now, source, datagram); });
       };
       socket_->receive(handle_datagram, message_count_max);
     }
+  }
+
+  /// handle_datagram returns whether the datagram belongs to a stream.
+  void measure_datagram(absl::FunctionRef<bool()> handle_datagram) {
+    const TimePoint start_time = Clock::now();
+    if (handle_datagram()) {
+      relay_time.record_channel_datagram();
+    } else {
+      relay_time.record_other_datagram(Clock::now() - start_time);
+    }
+  }
+
+  [[nodiscard]] bool is_edge_address(const Address& browser, const Address& address) const override {
+    return address == advertised_address_ || address == socket_->get_local_address(browser);
+  }
+
+  [[nodiscard]] std::int64_t get_unix_time_s() const override {
+    return std::chrono::system_clock::now().time_since_epoch() / 1s;
   }
 
   void send_to_browser(const Address& browser, ByteView datagram) override {
@@ -191,12 +205,14 @@ class GatewayThread::Implementation final : private GatewayNetwork {
   SystemRandom random_;
   std::unique_ptr<UdpSocket> socket_;
   Address edge_address_;
+  Address advertised_address_;
   std::jthread thread_;
 };
 
 GatewayThread::GatewayThread(std::unique_ptr<UdpSocket> socket, std::size_t connection_count_max,
-                             std::vector<TokenKey> keys)
-    : implementation_(std::make_unique<Implementation>(std::move(socket), connection_count_max, std::move(keys))) {}
+                             std::vector<TokenKey> keys, const Address& advertised_address)
+    : implementation_(std::make_unique<Implementation>(std::move(socket), connection_count_max, std::move(keys),
+                                                       advertised_address)) {}
 
 GatewayThread::~GatewayThread() = default;
 

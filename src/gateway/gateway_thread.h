@@ -12,8 +12,10 @@ namespace twinrender {
 /// Runs a Gateway on a thread of its own, until the destructor. Any thread may call the methods.
 class GatewayThread {
  public:
-  /// socket is the gateway's one of UdpSocket::open_group(). The edge is the rest of that group.
-  GatewayThread(std::unique_ptr<UdpSocket> socket, std::size_t connection_count_max, std::vector<TokenKey> keys);
+  /// socket is the gateway's one of UdpSocket::open_group(). The edge is the rest of that group. A browser may
+  /// address it by advertised_address or by a local address of socket.
+  GatewayThread(std::unique_ptr<UdpSocket> socket, std::size_t connection_count_max, std::vector<TokenKey> keys,
+                const Address& advertised_address = {});
   ~GatewayThread();
 
   void set_token_keys(std::vector<TokenKey> keys);

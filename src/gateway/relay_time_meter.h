@@ -8,7 +8,7 @@
 
 namespace twinrender {
 
-/// Finds the part of a thread's CPU time that goes to open channels. Handshakes and floods do not grow with the
+/// Finds the part of a thread's CPU time that goes to streams. Handshakes and floods do not grow with the
 /// sessions, and must not make the edge refuse or shed any.
 class RelayTimeMeter {
  public:

@@ -132,6 +132,10 @@ int SctpAssociation::count_chunks(ByteView packet) {
   return chunk_count;
 }
 
+bool SctpAssociation::starts_with_acknowledgement(ByteView packet) {
+  return packet.size() > common_header_size && packet[common_header_size] == sack_chunk;
+}
+
 bool SctpAssociation::handle_packet(TimePoint now, ByteView packet, MessageHandler handle_message) {
   if (packet.size() < common_header_size + chunk_header_size) {
     return false;

@@ -22,6 +22,7 @@ class SctpAssociation {
 
   /// Counts up to the first malformed chunk. Each may cost a datagram to the edge or to the browser.
   [[nodiscard]] static int count_chunks(ByteView packet);
+  [[nodiscard]] static bool starts_with_acknowledgement(ByteView packet);
   /// Returns false if packet is malformed or of another association. DTLS has authenticated it.
   bool handle_packet(TimePoint now, ByteView packet, MessageHandler handle_message);
   /// The first call starts the handshake. Call it at least every 50 ms.

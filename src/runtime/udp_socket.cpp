@@ -415,6 +415,14 @@ TimePoint UdpSocket::get_receive_time() const {
   return std::clamp(state.batch_time - age, state.empty_time, state.batch_time);
 }
 
+Address UdpSocket::get_local_address(const Address& peer) const {
+  Address address = get_local_address();
+  if (const ReplyAddresses::Ip* ip = state_->reply_addresses ? state_->reply_addresses->find_source(peer) : nullptr) {
+    address.ip = *ip;
+  }
+  return address;
+}
+
 Address UdpSocket::get_local_address() const {
   SocketAddress address{};
   socklen_t size = sizeof address;

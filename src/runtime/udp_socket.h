@@ -76,6 +76,9 @@ class UdpSocket final : public DatagramSender {
   /// Returns when the kernel received the handler's datagram. Requires UdpOptions::has_receive_times.
   [[nodiscard]] TimePoint get_receive_time() const;
   [[nodiscard]] Address get_local_address() const;
+  /// Returns the address to which peer has last sent. Only a socket of a group resolves a wildcard. Unlike the other
+  /// const methods, it must run on the socket's thread.
+  [[nodiscard]] Address get_local_address(const Address& peer) const;
   [[nodiscard]] UdpCounters get_counters() const;
   /// Returns the smaller of the sizes that the kernel granted for SO_RCVBUF and SO_SNDBUF, in the unit of
   /// net.core.rmem_max.

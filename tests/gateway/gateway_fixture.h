@@ -27,8 +27,15 @@ struct GatewayFixture : GatewayNetwork {
     return std::make_unique<RecordingPath>(relayed_datagrams[browser.port]);
   }
 
-  IceCredentials issue_ice_credentials(SessionId session_id) {
-    return create_ice_credentials(issue_credentials(key, session_id, 1), random);
+  [[nodiscard]] bool is_edge_address(const Address& /*browser*/, const Address& address) const override {
+    return address == edge_address;
+  }
+  [[nodiscard]] std::int64_t get_unix_time_s() const override { return 0; }
+
+  /// Without dialed_address, they are those of a page of 0.6.0.
+  IceCredentials issue_ice_credentials(SessionId session_id, const std::optional<Address>& dialed_address = {},
+                                       std::int64_t expiry_unix_s = 1) {
+    return create_ice_credentials(issue_credentials(key, session_id, expiry_unix_s), dialed_address, random);
   }
 
   /// Returns whether the gateway answers.
@@ -37,6 +44,7 @@ struct GatewayFixture : GatewayNetwork {
     return !std::exchange(downlinks[port], {}).empty();
   }
 
+  static constexpr Address edge_address{.port = 7000};
   TimePoint now{1s};
   SeededRandom random{1};
   TokenKey key{.id = 1, .secret = {1}};

@@ -24,6 +24,20 @@ struct GatewayTest : testing::Test, GatewayFixture {
   void send_frame(std::uint16_t port) {
     gateway.handle_edge_datagram(now, {.port = port}, Bytes(1200, static_cast<std::uint8_t>(DatagramType::downlink)));
   }
+
+  bool send_reply(std::uint16_t port) {
+    return gateway.handle_edge_datagram(now, {.port = port},
+                                        Bytes(300, static_cast<std::uint8_t>(DatagramType::handshake_reply)));
+  }
+
+  static Bytes encode_heartbeats(const TestBrowser& browser, std::size_t chunk_count) {
+    Bytes packet = browser.peer->encode_packet(4, 0, {});
+    const Bytes heartbeat(packet.end() - 4, packet.end());
+    for (std::size_t count = 1; count < chunk_count; ++count) {
+      packet.insert(packet.end(), heartbeat.begin(), heartbeat.end());
+    }
+    return packet;
+  }
 };
 
 TEST_F(GatewayTest, relays_both_ways_within_the_documented_size) {
@@ -41,7 +55,7 @@ TEST_F(GatewayTest, keeps_no_state_for_a_sender_without_credentials) {
   IceCredentials wrong_password = issue_ice_credentials(1);
   wrong_password.password = issue_ice_credentials(2).password;
   EXPECT_FALSE(check_connectivity(1, wrong_password));
-  EXPECT_FALSE(check_connectivity(1, create_ice_credentials(issue_credentials({1, {2}}, 1, 1), random)));
+  EXPECT_FALSE(check_connectivity(1, create_ice_credentials(issue_credentials({1, {2}}, 1, 1), edge_address, random)));
   const TestBrowser browser(*this, 1);
   EXPECT_THAT(downlinks[1], IsEmpty());
   EXPECT_EQ(gateway.get_statistics().opened_count, 0);
@@ -148,11 +162,7 @@ TEST_F(GatewayTest, limits_the_flood_of_one_session_and_relays_the_others) {
 TEST_F(GatewayTest, counts_each_chunk_of_a_packet_toward_the_limit) {
   const auto browser = connect_browser(1, issue_ice_credentials(1));
   now += Gateway::chunk_burst;
-  Bytes packet = browser->peer->encode_packet(4, 0, {});
-  const Bytes heartbeat(packet.end() - 4, packet.end());
-  for (int count = 1; count < 100; ++count) {
-    packet.insert(packet.end(), heartbeat.begin(), heartbeat.end());
-  }
+  const Bytes packet = encode_heartbeats(*browser, 100);
   for (int count = 0; count < 100; ++count) {
     browser->dtls.send_record(packet);
   }
@@ -219,6 +229,7 @@ TEST_F(GatewayTest, reports_only_authentic_records_within_the_limit_as_datagrams
   const Bytes record = browser->sent_datagrams.back();
   Bytes forged_record = record;
   forged_record.back() ^= 1U;
+  send_frame(1);
   EXPECT_FALSE(gateway.handle_browser_datagram(now, {.port = 2}, record));
   EXPECT_FALSE(gateway.handle_browser_datagram(now, {.port = 1}, forged_record));
   EXPECT_FALSE(gateway.handle_browser_datagram(now, {.port = 1}, encode_binding_request(credentials)));
@@ -230,6 +241,158 @@ TEST_F(GatewayTest, reports_only_authentic_records_within_the_limit_as_datagrams
   browser->port = 2;
   browser->dtls.send_record(browser->peer->encode_data(600, Bytes{1}));
   EXPECT_FALSE(gateway.handle_browser_datagram(now, {.port = 1}, browser->sent_datagrams.back()));
+}
+
+TEST_F(GatewayTest, reports_no_datagram_of_a_connection_without_a_stream) {
+  const auto browser = connect_browser(1, issue_ice_credentials(1));
+  std::uint32_t tsn = 100;
+  const auto send_message = [&] {
+    browser->port = 2;
+    browser->dtls.send_record(browser->peer->encode_data(tsn++, Bytes{1}));
+    return gateway.handle_browser_datagram(now, {.port = 1}, browser->sent_datagrams.back());
+  };
+  EXPECT_FALSE(send_reply(1));
+  EXPECT_FALSE(send_message());
+  send_frame(1);
+  EXPECT_TRUE(send_message());
+  now += Gateway::eviction_delay;
+  EXPECT_FALSE(send_message());
+}
+
+TEST_F(GatewayTest, gives_a_session_no_further_messages_for_the_datagrams_of_the_edge) {
+  const auto browser = connect_browser(1, issue_ice_credentials(1));
+  for (std::uint32_t index = 0; index < 2000; ++index) {
+    browser->dtls.send_record(browser->peer->encode_data(100 + index, Bytes{1}));
+    index % 2 == 0 ? static_cast<void>(send_reply(1)) : send_frame(1);
+  }
+  EXPECT_THAT(relayed_datagrams[1], SizeIs(500 - 2));
+}
+
+TEST_F(GatewayTest, does_not_answer_a_request_for_another_edge) {
+  EXPECT_FALSE(check_connectivity(1, issue_ice_credentials(1, Address{.port = 7001})));
+  EXPECT_EQ(gateway.get_statistics().rejected_datagram_count, 1);
+  EXPECT_EQ(gateway.get_statistics().opened_count, 0);
+  EXPECT_TRUE(check_connectivity(1, issue_ice_credentials(1, edge_address)));
+}
+
+TEST_F(GatewayTest, opens_one_connection_per_username_fragment) {
+  const IceCredentials credentials = issue_ice_credentials(1);
+  const auto browser = connect_browser(1, credentials);
+  gateway.handle_timeout(now += Gateway::idle_timeout);
+  EXPECT_FALSE(check_connectivity(2, credentials));
+  EXPECT_EQ(gateway.get_statistics().connection_count, 0);
+}
+
+TEST_F(GatewayTest, admits_no_second_address_to_a_handshake) {
+  const IceCredentials credentials = issue_ice_credentials(1);
+  ASSERT_TRUE(check_connectivity(1, credentials));
+  EXPECT_FALSE(check_connectivity(2, credentials));
+  const TestBrowser observer(*this, 2);
+  EXPECT_THAT(downlinks[2], IsEmpty());
+  const auto browser = connect_browser(1, credentials);
+  EXPECT_TRUE(check_connectivity(2, credentials));
+}
+
+TEST_F(GatewayTest, keeps_the_address_of_a_stream_through_replayed_checks) {
+  const IceCredentials credentials = issue_ice_credentials(1);
+  const auto browser = connect_browser(1, credentials);
+  browser->dtls.send_record(browser->peer->encode_data(100, Bytes{1}));
+  ASSERT_TRUE(check_connectivity(browser->port = 2, credentials));
+  browser->dtls.send_record(browser->peer->encode_data(101, Bytes{1}));
+  for (std::uint16_t port = 3; port < 20; ++port) {
+    check_connectivity(port, credentials);
+  }
+  send_frame(1);
+  EXPECT_THAT(downlinks[1], SizeIs(1));
+}
+
+TEST_F(GatewayTest, keeps_the_share_of_a_connection_beside_flooding_ones_of_its_session) {
+  const auto page = connect_browser(1, issue_ice_credentials(1));
+  std::vector<std::unique_ptr<TestBrowser>> observers;
+  for (std::uint16_t port = 2; port <= 4; ++port) {
+    observers.push_back(connect_browser(port, issue_ice_credentials(1)));
+  }
+  for (std::uint32_t index = 0; index < 1200; ++index, now += 4ms) {
+    for (const auto& observer : observers) {
+      for (const std::size_t chunk_count : {280, 1, 1, 1, 1}) {
+        observer->dtls.send_record(encode_heartbeats(*observer, chunk_count));
+      }
+    }
+    page->dtls.send_record(page->peer->encode_data(100 + index, Bytes{1}));
+    send_frame(1);
+    page->dtls.send_record(page->peer->encode_sack(index, 2));
+  }
+  EXPECT_THAT(relayed_datagrams[1], SizeIs(1200));
+  EXPECT_LE(downlinks[2].size() + downlinks[3].size() + downlinks[4].size(), 500 + 4800 - 1200);
+}
+
+TEST_F(GatewayTest, keeps_a_connection_that_the_edge_has_answered_through_replayed_requests) {
+  const auto page = connect_browser(1, issue_ice_credentials(1));
+  send_reply(1);
+  for (std::uint16_t port = 2; port < 30; ++port) {
+    now += 300ms;
+    check_connectivity(port, issue_ice_credentials(1));
+  }
+  page->dtls.send_record(page->peer->encode_data(100, Bytes{1}));
+  EXPECT_THAT(relayed_datagrams[1], SizeIs(1));
+}
+
+TEST_F(GatewayTest, counts_and_drops_forged_records_of_any_type_epoch_version_and_size) {
+  const auto browser = connect_browser(1, issue_ice_credentials(1));
+  std::uint64_t datagram_count = 0;
+  const auto encode_record = [&](std::uint8_t type, std::uint16_t version, std::uint16_t epoch, const Bytes& body) {
+    Bytes record;
+    append_big_endian(record, type, version, epoch, std::uint16_t{0}, 1000U, static_cast<std::uint16_t>(body.size()));
+    record.insert(record.end(), body.begin(), body.end());
+    return record;
+  };
+  const Bytes short_record = encode_record(23, DTLS1_2_VERSION, 1, Bytes(12));
+  std::vector<Bytes> bodies{short_record, Bytes(20'000)};
+  for (std::size_t size = 0; size <= 30; ++size) {
+    bodies.emplace_back(size, 2);
+  }
+  for (const std::uint8_t type : {20, 21, 22, 23, 24}) {
+    for (const std::uint16_t version : {DTLS1_2_VERSION, DTLS1_VERSION, 0}) {
+      for (const std::uint16_t epoch : {0, 1, 2}) {
+        for (const Bytes& body : bodies) {
+          Bytes datagram = encode_record(type, version, epoch, body);
+          gateway.handle_browser_datagram(now, {.port = 1}, datagram);
+          datagram.insert(datagram.end(), short_record.begin(), short_record.end());
+          gateway.handle_browser_datagram(now, {.port = 1}, datagram);
+          datagram_count += 2;
+        }
+      }
+    }
+  }
+  EXPECT_EQ(gateway.get_statistics().rejected_datagram_count, datagram_count);
+  browser->dtls.send_record(browser->peer->encode_data(100, Bytes{1}));
+  EXPECT_THAT(relayed_datagrams[1], SizeIs(1));
+}
+
+TEST_F(GatewayTest, limits_the_handshakes_of_a_session_that_aborts_each_connection) {
+  for (std::uint16_t port = 1; port <= 500; ++port) {
+    if (check_connectivity(port, issue_ice_credentials(1))) {
+      TestBrowser browser(*this, port);
+      browser.complete_handshake();
+      browser.dtls.send_record(browser.peer->encode_packet(6, 0, {}));
+    }
+    gateway.handle_timeout(now += 2ms);
+  }
+  EXPECT_EQ(gateway.get_statistics().opened_count, 8 + 3);
+}
+
+TEST(Gateway, gives_expired_tokens_no_handshake_or_slot_that_a_valid_one_needs) {
+  for (const std::size_t connection_count_max : {8, 1000}) {
+    GatewayFixture fixture(connection_count_max);
+    for (std::uint16_t port = 1; port <= 4000; ++port) {
+      fixture.now += 500us;
+      const bool is_valid = port % 500 == 0;
+      const bool is_answered = fixture.check_connectivity(port, fixture.issue_ice_credentials(port, {}, is_valid));
+      EXPECT_TRUE(is_answered || !is_valid) << "port=" << port;
+    }
+    fixture.now += Gateway::eviction_delay;
+    EXPECT_EQ(fixture.check_connectivity(5000, fixture.issue_ice_credentials(5000, {}, 0)), connection_count_max > 8);
+  }
 }
 
 TEST(RelayTimeMeter, excludes_handshakes_and_floods) {

@@ -84,5 +84,26 @@ TEST(GatewayThread, stops_polling_a_closed_path_of_which_another_descriptor_tabl
   EXPECT_EQ(count_polled_descriptors(), initial_count);
 }
 
+TEST(GatewayThread, answers_requests_for_its_advertised_address_and_the_local_one_that_they_reach) {
+  GatewayFixture fixture;
+  auto sockets = UdpSocket::open_group(parse_numeric_address("0.0.0.0:0"), 1, {}, true);
+  const auto get_address = [&](const std::string& ip) {
+    return find_numeric_address({ip, sockets[0]->get_local_address().port}).value();
+  };
+  const GatewayThread gateway(std::move(sockets.back()), 8, {fixture.key}, get_address("192.0.2.1"));
+  std::deque<UdpSocket> browsers;
+  for (const char* ip : {"192.0.2.1", "127.0.0.2", "127.0.0.3", "192.0.2.2"}) {
+    UdpSocket& browser = browsers.emplace_back(parse_numeric_address("127.0.0.1:0"));
+    browser.send_datagram(get_address("127.0.0.2"),
+                          encode_binding_request(fixture.issue_ice_credentials(1, get_address(ip))));
+    browser.flush();
+    wait_until([&] {
+      const GatewayStatistics statistics = gateway.get_statistics();
+      return statistics.opened_count + statistics.rejected_datagram_count == browsers.size();
+    });
+    EXPECT_EQ(gateway.get_statistics().opened_count, std::min<std::size_t>(browsers.size(), 2)) << ip;
+  }
+}
+
 }  // namespace
 }  // namespace twinrender

@@ -41,13 +41,28 @@ bool run_gateway_input(ByteView input) {
 
 std::vector<Bytes> create_gateway_seeds() {
   GatewayFixture fixture;
-  const IceCredentials credentials = fixture.issue_ice_credentials(1);
+  const IceCredentials credentials = fixture.issue_ice_credentials(1, GatewayFixture::edge_address);
   fixture.check_connectivity(1, credentials);
   TestBrowser browser(fixture, 1);
   browser.complete_handshake();
   const Bytes request = encode_binding_request(credentials);
   browser.sent_datagrams.insert(browser.sent_datagrams.begin(), request);
   return {join_packets({request, browser.sent_datagrams[1]}), join_packets(browser.sent_datagrams)};
+}
+
+// Datagrams without the key, from the address of an open connection, which none may affect.
+
+bool run_forged_records(ByteView input) {
+  GatewayFixture fixture;
+  fixture.check_connectivity(1, fixture.issue_ice_credentials(1));
+  TestBrowser browser(fixture, 1);
+  browser.complete_handshake();
+  for (const Bytes& datagram : split_packets(input)) {
+    fixture.gateway.handle_browser_datagram(fixture.now, {.port = 1}, datagram);
+  }
+  browser.dtls.send_record(browser.peer->encode_data(100, Bytes{1}));
+  check_invariant(fixture.relayed_datagrams[1].size() == 1, "relayed_count={}", fixture.relayed_datagrams[1].size());
+  return !input.empty();
 }
 
 // SCTP, behind DTLS's authentication.
@@ -81,7 +96,9 @@ std::vector<Bytes> create_sctp_seeds() {
 }  // namespace
 
 std::vector<FuzzTarget> list_gateway_targets() {
-  return {{"gateway", run_gateway_input, create_gateway_seeds}, {"sctp", run_sctp_input, create_sctp_seeds}};
+  return {{"gateway", run_gateway_input, create_gateway_seeds},
+          {"dtls", run_forged_records, create_gateway_seeds},
+          {"sctp", run_sctp_input, create_sctp_seeds}};
 }
 
 }  // namespace twinrender
