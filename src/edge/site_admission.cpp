@@ -140,6 +140,11 @@ std::optional<Refusal> SiteAdmission::find_refusal(TimePoint now, SessionId sess
   if (const std::optional<ResumeHint> hint = find_resume_hint(session_id, request)) {
     return Refusal{AttemptReason::stale_request, Duration{}, hint};
   }
+  const AccountId account_id = request.account ? request.account->account_id : AccountId{};
+  if (site_.renderer_pool != nullptr &&
+      site_.renderer_pool->get_quotas().is_blocked(now, RendererQuotas::get_player(account_id, session_id))) {
+    return Refusal{AttemptReason::renderer_failed, refusal_retry_delay};
+  }
   // One undecided incarnation at a time bounds the instances that a token can hold here.
   if (instances.latest_admission_time > now - session_admission_interval || instances.has_other_pending_attach ||
       site_.table.find(session_id, request.epoch) != nullptr) {

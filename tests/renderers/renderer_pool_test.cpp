@@ -182,6 +182,87 @@ TEST_F(RendererPoolTest, a_game_with_resources_for_few_renderers_uses_all_and_re
   EXPECT_LE(failure_count, 3);
 }
 
+TEST_F(RendererPoolTest, a_player_whose_scene_hangs_every_renderer_leaves_the_others_theirs) {
+  load_time = 100ms;
+  create_hook = [&] {
+    if (live_count == 24) {
+      throw std::runtime_error("every context is in use");
+    }
+  };
+  Scenario scenario = create_street(2, 70);
+  for (auto& site : scenario.sites) {
+    site.max_sessions = 8;
+  }
+  add_arrivals(scenario, 1, join_time_s, 0);
+  add_arrivals(scenario, 4, 55, 0.2);
+  start_cluster(scenario);
+  cluster->advance_time(12s);
+  destruction_time = 1h;
+  frame_hook = [](auto&&...) { return false; };
+  cluster->advance_time(42s);
+  EXPECT_LE(get_statistics("s1").overdue_renderer_count, 3U);
+  EXPECT_LE(get_statistics("s2").overdue_renderer_count, 3U);
+  frame_hook = [](auto&&...) { return true; };
+  cluster->advance_time(4s);
+  EXPECT_GE(measure_frame_rate(), 4 * ticks_per_second - 1);
+}
+
+TEST_F(RendererPoolTest, a_player_whose_scene_fails_every_renderer_leaves_the_reserve_and_the_loads_to_others) {
+  Scenario scenario = create_street(1, 70);
+  scenario.sites[0].max_sessions = 6;
+  add_arrivals(scenario, 1, join_time_s, 0);
+  add_arrivals(scenario, 2, 50, 0);
+  start_cluster(scenario);
+  cluster->advance_time(12s);
+  load_time = 8s;
+  std::optional<EntityId> failing_id;
+  frame_hook = [&](const RenderRequest& request, RendererListener& listener, RenderResult&) {
+    failing_id = failing_id.value_or(request.scene.avatar->id);
+    if (request.scene.avatar->id == failing_id) {
+      listener.report_failure("no shader");
+    }
+    return request.scene.avatar->id != failing_id;
+  };
+  cluster->advance_time(18s);
+  for (int step = 0; step < 200; ++step) {
+    ASSERT_GE(get_statistics().ready_renderer_count, 3U) << "step=" << step;
+    cluster->advance_time(100ms);
+  }
+  cluster->advance_time(1s);
+  EXPECT_GE(measure_frame_rate(), 2 * ticks_per_second - 1);
+}
+
+TEST_F(RendererPoolTest, an_edge_is_not_ready_while_it_has_no_renderer_and_can_load_none) {
+  load_time = 10ms;
+  Scenario scenario = create_street(1, 60);
+  scenario.sites[0].max_sessions = 2;
+  add_arrivals(scenario, 1, join_time_s, 0);
+  start_cluster(scenario);
+  cluster->advance_time(12s);
+  ASSERT_TRUE(get_statistics().is_ready);
+  create_hook = [] { throw std::runtime_error("lost the device"); };
+  frame_hook = [](auto&&...) -> bool { throw std::runtime_error("lost the device"); };
+  cluster->advance_time(5s);
+  EXPECT_FALSE(get_statistics().is_ready);
+  create_hook = [] {};
+  frame_hook = [](auto&&...) { return true; };
+  EXPECT_TRUE(cluster->run_until([&] { return get_statistics().is_ready; }, 11s));
+}
+
+TEST(RendererQuotas, block_an_account_with_hung_renderers_in_all_its_sessions_for_a_growing_time) {
+  const TimePoint start_time{1h};
+  RendererQuotas quotas;
+  const RendererQuotas::Player player = RendererQuotas::get_player(7, 2);
+  quotas.record_unfinished(RendererQuotas::get_player(7, 1), start_time);
+  EXPECT_FALSE(quotas.is_blocked(start_time, player));
+  for (const Duration block_time : {10min, 20min, 40min}) {
+    quotas.record_unfinished(RendererQuotas::get_player(7, 1), start_time);
+    EXPECT_TRUE(quotas.is_blocked(start_time + block_time - 1s, player));
+    EXPECT_FALSE(quotas.is_blocked(start_time + block_time, player));
+  }
+  EXPECT_FALSE(quotas.is_blocked(start_time, RendererQuotas::get_player(8, 1)));
+}
+
 TEST_F(RendererPoolTest, a_failed_first_load_is_a_start_failure) {
   start_cluster(create_street(1, 10));
   create_hook = [] { throw std::runtime_error("no assets"); };

@@ -19,7 +19,7 @@ RendererPool::~RendererPool() {
 }
 
 std::size_t RendererPool::count_requests() const {
-  std::size_t count = 0;
+  std::size_t count = deferred_requests_.size();
   for (const Requests& requests : requests_) {
     count += requests.size();
   }
@@ -55,12 +55,23 @@ std::size_t RendererPool::get_reserve() const {
 void RendererPool::request_renderer(std::shared_ptr<InstanceRecord> record, AttemptKind kind) {
   record->load_delay_ms = get_load_delay_ms(kind);
   record->render_latency_ms = render_latency_ms_;
+  if (quotas_.is_exceeded(update_time_, RendererQuotas::get_player(*record))) {
+    deferred_requests_.push_back(std::move(record));
+    assign_surplus_renderers();
+    return;
+  }
   get_requests(kind).push_back(std::move(record));
-  assign_renderers(kind, kind == AttemptKind::recovery ? 0 : get_reserve());
+  assign_renderers(get_requests(kind), kind == AttemptKind::recovery ? 0 : get_reserve());
 }
 
-void RendererPool::assign_renderers(AttemptKind kind, std::size_t retained_count) {
-  Requests& requests = get_requests(kind);
+void RendererPool::assign_surplus_renderers() {
+  if (count_requests() == deferred_requests_.size()) {
+    const std::size_t full_count = failure_backoff_ > Duration{} ? 0 : get_spare_target();
+    assign_renderers(deferred_requests_, std::max(get_reserve() + 1, full_count) - 1);
+  }
+}
+
+void RendererPool::assign_renderers(Requests& requests, std::size_t retained_count) {
   while (!requests.empty() && ready_.size() > retained_count) {
     Entry& entry = *ready_.back();
     ready_.pop_back();
@@ -90,9 +101,17 @@ void RendererPool::promote_replacements() {
 
 void RendererPool::update(TimePoint now, const PoolLimits& limits, EdgeHost& host) {
   limits_ = limits;
+  update_time_ = now;
   for (Requests& requests : requests_) {
     std::erase_if(requests, [](const std::shared_ptr<InstanceRecord>& record) { return record->has_ended(); });
   }
+  std::erase_if(deferred_requests_, [&](const std::shared_ptr<InstanceRecord>& record) {
+    const bool is_deferred = quotas_.is_exceeded(now, RendererQuotas::get_player(*record));
+    if (!is_deferred && !record->has_ended()) {
+      get_requests(AttemptKind::handover).push_back(record);
+    }
+    return !is_deferred || record->has_ended();
+  });
   promote_replacements();
   const std::size_t previous_ready_count = ready_.size();
   std::erase_if(ready_, [](const Entry* entry) { return entry->slot->get_status().has_failed; });
@@ -104,10 +123,11 @@ void RendererPool::update(TimePoint now, const PoolLimits& limits, EdgeHost& hos
   count_entries(now);
   // It follows the entries, so it includes every load that they show.
   memory_ = host.get_memory();
-  assign_renderers(AttemptKind::recovery, 0);
+  assign_renderers(get_requests(AttemptKind::recovery), 0);
   // A join takes nothing from the reserve, but need not wait until that is full. A handover can wait.
-  assign_renderers(AttemptKind::join, std::min(get_reserve(), previous_ready_count));
-  assign_renderers(AttemptKind::handover, get_reserve());
+  assign_renderers(get_requests(AttemptKind::join), std::min(get_reserve(), previous_ready_count));
+  assign_renderers(get_requests(AttemptKind::handover), get_reserve());
+  assign_surplus_renderers();
   start_loads(now, host);
   has_filled_reserve_ |= loads_.has_measurement() && limits_.instance_count_max && ready_.size() >= get_reserve();
   for (const AttemptKind kind : request_kinds) {
@@ -115,6 +135,13 @@ void RendererPool::update(TimePoint now, const PoolLimits& limits, EdgeHost& hos
     for (std::size_t index = 0; index < requests.size(); ++index) {
       requests[index]->load_delay_ms = estimate_delay_ms(kind, index);
     }
+  }
+  // They follow the handovers and the spare renderers beyond the reserve.
+  std::size_t index = get_requests(AttemptKind::handover).size() +
+                      std::max({get_spare_target(), get_reserve() + 1, ready_.size() + 1}) - 1 -
+                      std::max(get_reserve(), ready_.size());
+  for (const std::shared_ptr<InstanceRecord>& record : deferred_requests_) {
+    record->load_delay_ms = estimate_delay_ms(AttemptKind::handover, index++);
   }
 }
 
@@ -149,12 +176,14 @@ bool RendererPool::update_entry(TimePoint now, Duration timeout, Entry& entry) {
     if (entry.stage == Stage::loading) {
       loads_.record_load(elapsed_time, entry.thread_cpu_time + entry.usage.cpu_time);
       failure_backoff_ = {};
+      has_load_failed_ = false;
       start_failure_.reset();
     }
     change_stage(now, entry, Stage::ready);
   } else if (entry.stage != Stage::ready && !entry.is_overdue && elapsed_time > timeout) {
     if (entry.stage == Stage::loading) {
       loads_.record_overdue_load(elapsed_time, entry.thread_cpu_time);
+      has_load_failed_ = true;
     } else {
       entry.executor->deprioritize_stuck_call();
       change_stage(now, entry, Stage::destroying);
@@ -181,6 +210,10 @@ void RendererPool::measure_entry(Entry& entry, const SlotStatus& status) {
 
 void RendererPool::recycle_renderer(TimePoint now, Entry& entry, const SlotStatus& status) {
   std::erase(serving_, entry.record.get());
+  if (status.is_used || status.has_failed) {
+    entry.last_player = RendererQuotas::get_player(*entry.record);
+    quotas_.record_use(now, *entry.last_player, loads_.get_load_time());
+  }
   const bool has_stream_failed = std::exchange(entry.record, nullptr)->has_renderer_failed;
   entry.thread_cpu_time = entry.executor->read_cpu_time();
   // The pool refills as soon as it assigns, so only a bound above its target lets it reuse a renderer.
@@ -204,6 +237,7 @@ void RendererPool::change_stage(TimePoint now, Entry& entry, Stage stage) {
   entry.stage_time = now;
   entry.is_overdue = false;
   if (stage == Stage::ready) {
+    entry.last_player.reset();
     ready_.push_back(&entry);
   } else if (stage == Stage::resetting) {
     entry.slot->request_reset();
@@ -216,6 +250,7 @@ void RendererPool::handle_load_failure(TimePoint now, const std::string& message
   if (!loads_.has_measurement()) {
     start_failure_ = message;
   }
+  has_load_failed_ = true;
   failure_backoff_ = std::clamp(2 * failure_backoff_, failure_backoff_min, failure_backoff_max);
   next_spare_load_time_ = now + failure_backoff_;
   // One client tries another edge, unless a ready renderer can serve it.
@@ -233,7 +268,11 @@ void RendererPool::count_entries(TimePoint now) {
   pending_times_.clear();
   overdue_count_ = overdue_load_count_ = memory_bytes_ = 0;
   std::vector<std::uint8_t> latencies_ms;
+  quotas_.clear_unfinished(now);
   for (const Entry& entry : entries_) {
+    if (entry.last_player) {
+      quotas_.record_unfinished(*entry.last_player, entry.is_overdue ? std::optional(entry.stage_time) : std::nullopt);
+    }
     if (entry.is_overdue) {
       ++overdue_count_;
       overdue_load_count_ += entry.stage == Stage::loading ? 1 : 0;
@@ -255,7 +294,9 @@ void RendererPool::count_entries(TimePoint now) {
 }
 
 void RendererPool::start_loads(TimePoint now, EdgeHost& host) {
-  std::size_t target = count_requests() + get_spare_target();
+  // Only a load shows that the edge can serve again.
+  std::size_t target =
+      std::max<std::size_t>(count_requests() + get_spare_target(), has_load_failed_ && serving_.empty() ? 1 : 0);
   if (!loads_.has_measurement() || failure_backoff_ > Duration{}) {
     const std::size_t probe_target = std::min(std::max<std::size_t>(target, 1), ready_.size() + 1);
     target = std::max(count_requests(), now >= next_spare_load_time_ ? probe_target : 0);
@@ -302,8 +343,10 @@ std::uint32_t RendererPool::get_load_delay_ms(AttemptKind kind) const {
 }
 
 void RendererPool::fill_statistics(EdgeStatistics& statistics) const {
-  statistics.is_ready &= has_filled_reserve_;
-  statistics.is_awaiting_renderers = !has_filled_reserve_;
+  const bool has_usable_renderer = std::ranges::any_of(
+      entries_, [](const Entry& entry) { return entry.stage != Stage::loading && entry.stage != Stage::destroying; });
+  statistics.is_awaiting_renderers = !has_filled_reserve_ || (has_load_failed_ && !has_usable_renderer);
+  statistics.is_ready &= !statistics.is_awaiting_renderers;
   statistics.renderer_failure_count += failure_count_;
   statistics.ready_renderer_count = static_cast<std::uint32_t>(ready_.size());
   statistics.loading_renderer_count = static_cast<std::uint32_t>(pending_times_.size());

@@ -6,6 +6,7 @@
 #include "edge/instance_record.h"
 #include "edge/renderers/load_estimator.h"
 #include "edge/renderers/renderer_driver.h"
+#include "edge/renderers/renderer_quotas.h"
 #include "edge/worker_context.h"
 
 namespace twinrender {
@@ -36,6 +37,7 @@ class RendererPool {
   void regulate_backlog(TimePoint now);
 
   [[nodiscard]] bool has_requests() const { return count_requests() > 0; }
+  [[nodiscard]] const RendererQuotas& get_quotas() const { return quotas_; }
   /// Returns how long a further request of kind would wait, or 0 if a renderer is ready for it.
   [[nodiscard]] std::uint32_t get_load_delay_ms(AttemptKind kind) const;
   /// See SiteStatus.
@@ -46,7 +48,7 @@ class RendererPool {
   [[nodiscard]] RendererWork take_work() { return std::exchange(work_, {}); }
   /// Returns the failure of the first load, unless another has succeeded.
   [[nodiscard]] const std::optional<std::string>& get_start_failure() const { return start_failure_; }
-  /// Also clears is_ready until the reserve for recoveries has first been filled.
+  /// Also clears is_ready until the reserve for recoveries has first been filled, and while no renderer is usable.
   void fill_statistics(EdgeStatistics& statistics) const;
 
  private:
@@ -59,6 +61,8 @@ class RendererPool {
     /// Its load, reset or destruction may never end, so nothing waits for it.
     bool is_overdue = false;
     std::shared_ptr<InstanceRecord> record;  ///< Set while it serves.
+    /// The last user, from the end of its use until the renderer is ready again.
+    std::optional<RendererQuotas::Player> last_player;
     /// The totals at the last update.
     RendererUsage usage;
     Duration thread_cpu_time{};
@@ -88,8 +92,10 @@ class RendererPool {
   void count_entries(TimePoint now);
   /// Moves the handovers whose source has failed to the recoveries' queue.
   void promote_replacements();
-  /// Serves requests of kind while more than retained_count renderers are ready.
-  void assign_renderers(AttemptKind kind, std::size_t retained_count);
+  /// Serves requests while more than retained_count renderers are ready.
+  void assign_renderers(Requests& requests, std::size_t retained_count);
+  /// Serves deferred_requests_ from a full pool.
+  void assign_surplus_renderers();
   void start_loads(TimePoint now, EdgeHost& host);
 
   const EdgeSettings& settings_;
@@ -102,6 +108,10 @@ class RendererPool {
   std::vector<Entry*> ready_;
   std::vector<InstanceRecord*> serving_;                 ///< Of the entries, oldest first.
   std::array<Requests, request_kinds.size()> requests_;  ///< By AttemptKind, oldest first.
+  RendererQuotas quotas_;
+  /// Of the players who have exceeded their quota, whatever the kind.
+  Requests deferred_requests_;
+  TimePoint update_time_ = distant_past;
 
   // These follow from entries_.
   /// The elapsed times of the loads and resets that are not overdue, in descending order.
@@ -123,6 +133,8 @@ class RendererPool {
   std::uint64_t failure_count_ = 0;
   std::optional<std::string> start_failure_;
   bool has_filled_reserve_ = false;
+  /// The latest load has failed or become overdue.
+  bool has_load_failed_ = false;
 };
 
 }  // namespace twinrender
