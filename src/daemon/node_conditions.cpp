@@ -320,8 +320,10 @@ std::string describe_blocked_workers(const EdgeStatus& status) {
 
 std::string describe_first_renderer_loads(const EdgeStatus& status) {
   return status.statistics.is_awaiting_renderers
-             ? fmt::format("ready_renderer_count={}: the edge is ready once it has loaded its reserve for recoveries",
-                           status.statistics.ready_renderer_count)
+             ? fmt::format(
+                   "ready_renderer_count={}: the edge is ready once it has loaded its reserve for recoveries. "
+                   "If this lasts, see renderer_failed in its log",
+                   status.statistics.ready_renderer_count)
              : "";
 }
 
