@@ -1,8 +1,8 @@
 // The C API of libtwinrender_client: one player's connection. See docs/integration.md.
 //
-// No function waits for the network, resolves a name or throws. A handle shares nothing with other handles. Unless it
-// comes from client_host.h, it has a network thread and a video thread, and any thread may call any function, except
-// during or after twinrender_client_destroy().
+// No function resolves a name or throws, and only twinrender_client_destroy() waits for the network. A handle shares
+// nothing with other handles. Unless it comes from client_host.h, it has a network thread and a video thread, and any
+// thread may call any function, except during or after twinrender_client_destroy().
 #ifndef TWINRENDER_CLIENT_H
 #define TWINRENDER_CLIENT_H
 
@@ -193,15 +193,16 @@ const char* twinrender_describe_result(int result);
 size_t twinrender_get_frame_size(twinrender_frame_format format);
 
 /// Sets *client to a new handle, or to null on an error. It joins after the first twinrender_client_set_position().
-/// If another handle holds the session, such as one of a crashed process, this one resumes it and ends the other.
+/// If an older handle holds the session, such as one of a crashed process, this one resumes it and ends the other.
 twinrender_result twinrender_client_connect(const twinrender_settings* settings, twinrender_client** client);
 /// The same with the application's decoder, which it copies. settings has neither codec nor decode_frame.
 twinrender_result twinrender_client_connect_with_decoder(const twinrender_settings* settings,
                                                          const twinrender_decoder* decoder, twinrender_client** client);
-/// Ends the session and joins the network thread, which first sends the pending inputs and the release. It waits for no
-/// reply, so those inputs are applied at most once; to be sure of them, first wait for pending_input_count to reach 0.
-/// The session stays open if no edge has admitted the handle yet. It also does if the handle has failed, as after a
-/// crash, so that a new handle can resume it. client may be null.
+/// Sends the pending inputs, ends the session and joins the network thread. Unless the handle has a live instance and
+/// no pending input, it first waits until an edge answers: usually for a round trip, at most for 2 s, and for 450 ms
+/// without a network. A handle from client_host.h does not wait. The inputs are applied at most once; to be sure of
+/// them, first wait for pending_input_count to reach 0. The session stays open if no edge has answered the handle. It
+/// also does if the handle has failed, as after a crash, so that a new handle can resume it. client may be null.
 void twinrender_client_destroy(twinrender_client* client);
 /// Ends the handle with "session_replaced" and frees its capacity on the edges, but leaves the session open until it
 /// expires, so that a new handle can resume it. Pending inputs are applied at most once. Destroy the handle afterwards.

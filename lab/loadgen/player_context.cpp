@@ -1,5 +1,6 @@
 #include "loadgen/player_context.h"
 
+#include "client/sites/site_directory.h"
 #include "protocol/errors.h"
 #include "video/stream_codecs.h"
 
@@ -48,18 +49,15 @@ void PlayerContext::add_sites(const SiteList& added_sites) {
   }
 }
 
-void PlayerContext::update_sites(const SiteList& learned_sites) {
-  if (std::ranges::all_of(learned_sites,
+void PlayerContext::update_sites(const SiteUpdate& update) {
+  if (std::ranges::all_of(update.sites,
                           [this](const SiteDescriptor& site) { return find_site(site.address) != nullptr; })) {
     return;
   }
-  add_sites(learned_sites);
-  SiteList current_sites = learned_sites;
-  std::ranges::copy_if(*sites, std::back_inserter(current_sites), [&](const SiteDescriptor& site) {
-    return std::ranges::count(learned_sites, site.position, &SiteDescriptor::position) == 0 &&
-           std::ranges::count(learned_sites, site.id, &SiteDescriptor::id) == 0;
-  });
-  sites = std::make_shared<const SiteList>(std::move(current_sites));
+  add_sites(update.sites);
+  if (std::shared_ptr<const SiteList> merged_sites = merge_site_update(*sites, update)) {
+    sites = std::move(merged_sites);
+  }
 }
 
 const LinkSite* PlayerContext::find_site(const Address& address) const {

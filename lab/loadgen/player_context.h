@@ -7,6 +7,7 @@
 #include "history/records.h"
 #include "loadgen/delay_queue.h"
 #include "loadgen/emulated_link.h"
+#include "protocol/stream_messages.h"
 #include "twinrender/game.h"
 
 namespace twinrender {
@@ -37,9 +38,8 @@ struct PlayerContext {
 
   /// Makes sites reachable that a client has learned of from its edge.
   void add_sites(const SiteList& added_sites);
-  /// The same, and if one of them is new, later joins start with those servers at their positions, as a backend's login
-  /// would tell them.
-  void update_sites(const SiteList& learned_sites);
+  /// The same, and if one of them is new, applies update to the directory from which later logins select.
+  void update_sites(const SiteUpdate& update);
   /// Returns null if address is no site's.
   [[nodiscard]] const LinkSite* find_site(const Address& address) const;
 
@@ -49,7 +49,7 @@ struct PlayerContext {
 
   const Scenario& scenario;
   const Game& game;
-  std::shared_ptr<const SiteList> sites;
+  std::shared_ptr<const SiteList> sites;  ///< The directory. A player gets only a login's part of it.
   HistorySink& history;
   Projection projection;
   std::unique_ptr<StreamCodec> codec;

@@ -6,6 +6,7 @@
 #include "loadgen/random_streams.h"
 #include "loadgen/tap_process.h"
 #include "protocol/datagram.h"
+#include "protocol/site_listing.h"
 #include "protocol/time.h"
 
 namespace twinrender {
@@ -138,7 +139,7 @@ void SimulatedPlayer::poll_events() {
       options_.event_observer(*event);
     }
     if (const auto* change = std::get_if<SitesChanged>(&*event)) {
-      context_.update_sites(*change->sites);
+      context_.update_sites(*change->update);
     }
     const auto* end = std::get_if<SessionExpired>(&*event);
     is_rolled_back |= end != nullptr && end->reason == AttemptReason::session_rolled_back;
@@ -193,9 +194,13 @@ void SimulatedPlayer::create_client() {
   const GameProfile& profile = context_.game.get_profile();
   const auto player_index = static_cast<std::size_t>(&player_ - context_.scenario.players.data());
   const std::optional<PlanePosition> position = link_.measure_position(client_time_ - start_time_);
+  const PlanePosition login_position = position.value_or(player_.waypoints.front().position);
+  const auto login_sites = std::make_shared<const SiteList>(
+      select_login_servers(*context_.sites, context_.projection.unproject(login_position),
+                           options_.credentials.token.session_id.get_value()));
   ClientSettings settings{.credentials = options_.credentials,
-                          .sites = context_.sites,
-                          .join_payload = encode_move(position.value_or(player_.waypoints.front().position)),
+                          .sites = login_sites,
+                          .join_payload = encode_move(login_position),
                           .compatibility_id = profile.compatibility_id,
                           .frame_format = get_frame_format(context_.scenario, context_.game, player_index),
                           .refresh_interval = options_.refresh_interval,
@@ -207,7 +212,7 @@ void SimulatedPlayer::create_client() {
   pixels_ = MutableByteView(context_.pixels).first(settings.frame_format.get_frame_size());
   if (options_.configure_client) {
     options_.configure_client(settings);
-    if (settings.sites != context_.sites) {
+    if (settings.sites != login_sites) {
       context_.add_sites(*settings.sites);
     }
   }

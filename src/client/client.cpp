@@ -252,6 +252,9 @@ void Client::handle_timeout(TimePoint now) {
   }
   client.context.selector.handle_timeout(now);
   client.attempts.advance_state(now);
+  if (client.attempts.is_close_ready(now)) {
+    close(now);
+  }
   if (client.attempts.should_compare_hidden_frames(now)) {
     client.presenter.compare_hidden_frames(now, !client.is_video_work_deferred);
     client.finish_video_work(now);
@@ -383,6 +386,12 @@ void Client::close(TimePoint now) {
   }
   implementation_->context.reports.report_merged_freezes(implementation_->attempts.get_source());
   implementation_->attempts.close_session(now);
+}
+
+void Client::start_close(TimePoint now) {
+  implementation_->attempts.start_close(now);
+  implementation_->deadline = now;
+  handle_timeout(now);
 }
 
 void Client::release_session(TimePoint now) {

@@ -87,6 +87,9 @@ class Client {
   [[nodiscard]] std::optional<FrameCue> poll_cue();
   /// Ends the session and reports every unfinished attempt.
   void close(TimePoint now);
+  /// Calls close() as soon as an edge can take the close and the pending inputs, for which the client may first join or
+  /// recover. It waits for at most 2 s, and for 450 ms without any datagram. get_deadline() is then `never`.
+  void start_close(TimePoint now);
   /// Ends this client and its instances, but not the session.
   void release_session(TimePoint now);
 

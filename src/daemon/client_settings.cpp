@@ -2,18 +2,11 @@
 
 #include "gateway/dtls_certificate.h"
 #include "protocol/errors.h"
-#include "protocol/nearest_sites.h"
+#include "protocol/site_listing.h"
 #include "runtime/address_text.h"
 #include "video/scaled_game.h"
 
 namespace twinrender {
-namespace {
-
-/// A client learns the others from the first edge that it joins.
-constexpr std::size_t nearby_site_count = 8;
-constexpr std::size_t servers_per_site_max = 8;
-
-}  // namespace
 
 CommonVideoSettings get_common_video_settings(const ClusterConfig& config, const Game& game) {
   const auto get_codec_name = [&](const EdgeSettings& settings) {
@@ -55,21 +48,14 @@ nlohmann::ordered_json format_site(const SiteDescriptor& site, const Address& ad
           {"address", format_address(address)}};
 }
 
-nlohmann::ordered_json format_nearby_sites(const SiteList& servers, GeoPosition position,
-                                           std::uint64_t first_server_index) {
+nlohmann::ordered_json format_nearby_sites(const SiteList& servers, GeoPosition position, std::uint64_t seed) {
+  SiteList listed_servers = select_login_servers(servers, position, seed);
+  std::ranges::stable_sort(listed_servers, {}, [projection = Projection(position)](const SiteDescriptor& server) {
+    return get_squared_length(projection.project(server.position));
+  });
   nlohmann::ordered_json sites = nlohmann::ordered_json::array();
-  for (const NearbySite& site : find_nearest_sites(servers, Projection(position), {}, nearby_site_count)) {
-    std::vector<const SiteDescriptor*> siblings;
-    for (const SiteDescriptor& server : servers) {
-      if (server.position == servers[site.index].position) {
-        siblings.push_back(&server);
-      }
-    }
-    // The joins of a large site spread over all its servers.
-    for (std::size_t index = 0; index < std::min(siblings.size(), servers_per_site_max); ++index) {
-      const SiteDescriptor& server = *siblings[(first_server_index + index) % siblings.size()];
-      sites.push_back(format_site(server, server.address));
-    }
+  for (const SiteDescriptor& server : listed_servers) {
+    sites.push_back(format_site(server, server.address));
   }
   return sites;
 }

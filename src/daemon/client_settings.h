@@ -20,10 +20,9 @@ CommonVideoSettings get_common_video_settings(const ClusterConfig& config, const
 /// Returns the part of a client's settings that precedes its sites.
 [[nodiscard]] nlohmann::ordered_json format_video_settings(const ClientRequirements& requirements);
 [[nodiscard]] nlohmann::ordered_json format_site(const SiteDescriptor& site, const Address& address);
-/// Lists up to 8 servers of each of the 8 sites nearest to position. A site's servers start at first_server_index,
-/// modulo their number.
+/// Lists the result of select_login_servers(), nearest first.
 [[nodiscard]] nlohmann::ordered_json format_nearby_sites(const SiteList& servers, GeoPosition position,
-                                                         std::uint64_t first_server_index);
+                                                         std::uint64_t seed);
 /// A browser needs the fingerprint of the edges' certificate for each token key.
 [[nodiscard]] nlohmann::ordered_json format_certificate_fingerprints(std::span<const TokenKey> keys);
 

@@ -1,10 +1,23 @@
 #include "daemon/login_directory.h"
 
+#include <set>
+
 namespace twinrender {
 
 std::vector<RegisterSiteCommand> list_advertised_registrations(const SiteRegistry& registry) {
+  std::set<std::string> leased_ids;
+  std::set<std::pair<double, double>> leased_positions;
+  for (const RegisterSiteCommand& owner : registry.list_lease_owners()) {
+    if (!registry.find_lease(owner.site.id)->is_removed) {
+      leased_ids.insert(owner.site.id);
+      leased_positions.emplace(owner.site.position.latitude, owner.site.position.longitude);
+    }
+  }
   std::vector<RegisterSiteCommand> registrations;
   for (SiteDescriptor& site : registry.list_advertised_sites()) {
+    if (!leased_ids.contains(site.id) && leased_positions.contains({site.position.latitude, site.position.longitude})) {
+      continue;
+    }
     const SiteLease* lease = registry.find_lease(site.id);
     registrations.push_back(
         {.site = std::move(site),

@@ -12,6 +12,7 @@ struct LoginDirectory {
   SiteList servers;  ///< Those that accept a client with requirements.compatibility_id_max.
 };
 
+/// Omits a server whose lease has expired while a sibling's runs, since a login lists only a sample of a large site.
 [[nodiscard]] std::vector<RegisterSiteCommand> list_advertised_registrations(const SiteRegistry& registry);
 
 /// Selects the client that most servers accept, and in a tie the newest. A registration from before log format 9 has no

@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "protocol/nearest_sites.h"
+#include "protocol/site_listing.h"
 #include "protocol/stream_messages.h"
 #include "protocol/wire.h"
 
@@ -30,16 +31,12 @@ void append_page(SiteUpdate update, EncodedSiteUpdate& encoded) {
 
 EncodedSiteUpdate encode_site_update(GeoPosition center, const SiteList& servers, const SiteStalls& stalls,
                                      const std::vector<Hotspot>& hotspots, Tick corrected_tick) {
-  const Projection projection(center);
-  const double radius_m = compute_listing_radius_m(servers, projection);
-  SiteList covered_servers;
-  std::ranges::copy_if(servers, std::back_inserter(covered_servers), [&](const SiteDescriptor& server) {
-    return get_distance_m(projection.project(server.position), {}) < radius_m;
-  });
-  std::ranges::sort(covered_servers, {}, &SiteDescriptor::id);
+  const double radius_m = compute_listing_radius_m(servers, Projection(center));
+  SiteList listed_servers = select_edge_servers(servers, center);
+  std::ranges::sort(listed_servers, {}, &SiteDescriptor::id);
 
   EncodedSiteUpdate encoded;
-  // The margin keeps the omitted site outside the radius when the client rounds its distance differently.
+  // The margin keeps the omitted sites outside the radius when the client rounds its distance differently.
   SiteUpdate update{.checksum = std::numeric_limits<std::uint32_t>::max(),
                     .center = center,
                     .radius_m = radius_m - 1,
@@ -49,7 +46,7 @@ EncodedSiteUpdate encode_site_update(GeoPosition center, const SiteList& servers
                     .corrected_tick = corrected_tick};
   const std::size_t empty_page_size = encode_message(DownlinkMessage{update}).size();
   std::size_t page_size = empty_page_size;
-  for (SiteDescriptor& server : covered_servers) {
+  for (SiteDescriptor& server : listed_servers) {
     const std::size_t server_size = get_encoded_size(server);
     if (page_size + server_size > stream_plaintext_size_max) {
       append_page(update, encoded);

@@ -4,7 +4,7 @@
 
 namespace twinrender {
 
-/// Encodes all servers of the sites nearest to center, in pages of one datagram.
+/// Encodes those of servers that select_edge_servers() returns, in pages of one datagram.
 [[nodiscard]] EncodedSiteUpdate encode_site_update(GeoPosition center, const SiteList& servers,
                                                    const SiteStalls& stalls, const std::vector<Hotspot>& hotspots,
                                                    Tick corrected_tick = 0);

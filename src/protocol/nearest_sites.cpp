@@ -34,7 +34,7 @@ std::vector<NearbySite> find_nearest_sites(const SiteList& servers, const Projec
 }
 
 double compute_listing_radius_m(const SiteList& servers, const Projection& projection) {
-  // More than a client caches. With one server each and short ids, they fit in one datagram.
+  // More than a client caches.
   constexpr std::size_t listed_site_count = 20;
   const std::vector<NearbySite> sites = find_nearest_sites(servers, projection, {}, listed_site_count + 1);
   return sites.size() > listed_site_count ? get_distance_m(sites.back().position, {})

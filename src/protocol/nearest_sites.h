@@ -16,7 +16,7 @@ struct NearbySite {
                                                          PlanePosition center, std::size_t count_max);
 
 /// Returns the distance from the origin of projection within which an edge there lists all servers to its clients. It
-/// is that of the nearest omitted site, or infinite.
+/// is that of the 21st site, or infinite.
 [[nodiscard]] double compute_listing_radius_m(const SiteList& servers, const Projection& projection);
 
 }  // namespace twinrender

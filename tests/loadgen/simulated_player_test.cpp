@@ -82,8 +82,8 @@ TEST_F(Player, joins_through_the_link_and_leaves_at_its_last_waypoint) {
 TEST_F(Player, later_joins_get_the_servers_that_have_replaced_the_first) {
   const SiteDescriptor replacement{"a-1", {}, {{1}, 2}};
   const SiteDescriptor distant{"b", {1, 1}, {{1}, 3}};
-  context.update_sites({distant});
-  context.update_sites({replacement});
+  context.update_sites({.center = distant.position, .radius_m = 100, .sites = {distant}});
+  context.update_sites({.center = replacement.position, .radius_m = 100, .sites = {replacement}});
   EXPECT_THAT(*context.sites, testing::UnorderedElementsAre(replacement, distant));
 }
 

@@ -62,14 +62,15 @@ class DownNodesTest(ProcessFixture):
         self.run_command("keys", "reload")
         self.assertEqual(self.list_load_independent_conditions("b"), [])
 
-    def test_client_settings_list_only_the_sites_near_a_position(self) -> None:
+    def test_client_settings_list_the_sites_near_a_position_and_a_sample_of_the_others(self) -> None:
         self.write_config([1])
         with open(self.config_path, "a") as file:
-            for index in range(20):
+            for index in range(80):
                 file.write(f'\n[[edge]]\nsite_id = "far-{index}"\nlatitude = {index}\nlongitude = 100\n'
                            f'address = "{self.host}:{12200 + index}"\nadmin_address = "{self.host}:{12300 + index}"\n')
         sites = json.loads(self.run_command("client-settings", "--latitude=-1", "--longitude=100"))["sites"]
-        self.assertEqual([site["id"] for site in sites], [f"far-{index}" for index in range(8)])
+        self.assertEqual([site["id"] for site in sites[:8]], [f"far-{index}" for index in range(8)])
+        self.assertIn(len(sites), range(20, 33))
         self.assertIn("--latitude=91", self.run_command("client-settings", "--latitude=91", "--longitude=0",
                                                         expected_statuses=(2,)))
 

@@ -22,6 +22,39 @@ TEST(Resumption, a_handle_that_was_replaced_before_its_first_frame_does_not_end_
   EXPECT_EQ(cluster.get_end_reason(second), std::nullopt);
 }
 
+TEST(Resumption, a_handle_that_has_had_no_reply_does_not_end_its_successor) {
+  Scenario scenario = create_street(2, 30);
+  add_player(scenario, 0, 0).taps.clear();
+  SimulatedCluster cluster(scenario, get_tiny_game(), {.player_restart_count_max = 1});
+  SimulatedDevice& first = cluster.get_player("p1");
+  first.cut_radio(5s);
+  cluster.advance_time(2s);
+  const SimulatedDevice& second = cluster.restart_player(first);
+  cluster.advance_time(6s);
+  EXPECT_EQ(cluster.get_end_reason(first), AttemptReason::session_replaced);
+  EXPECT_EQ(cluster.get_end_reason(second), std::nullopt);
+}
+
+TEST(Resumption, goes_to_the_last_handle_that_connects_while_the_tick_clock_stands) {
+  Scenario scenario = create_street(2, 30);
+  add_player(scenario, 0, 0).taps.clear();
+  SimulatedCluster cluster(scenario, get_tiny_game(), {.player_restart_count_max = 2});
+  cluster.advance_time(1s);
+  std::ranges::for_each(cluster.get_logic_nodes(), &SimulatedLogicNode::crash);
+  cluster.advance_time(1s);
+  SimulatedDevice& second = cluster.restart_player(cluster.get_player("p1"));
+  second.cut_radio(11s);
+  cluster.advance_time(1s);
+  SimulatedDevice& third = cluster.restart_player(second);
+  cluster.advance_time(6s);
+  std::ranges::for_each(cluster.get_logic_nodes(), &SimulatedLogicNode::start);
+  cluster.advance_time(7s);
+  EXPECT_EQ(cluster.get_end_reason(cluster.get_player("p1")), AttemptReason::session_replaced);
+  EXPECT_EQ(cluster.get_end_reason(second), AttemptReason::session_replaced);
+  EXPECT_EQ(cluster.get_end_reason(third), std::nullopt);
+  EXPECT_EQ(third.get_status().serving_site_id, "s1");
+}
+
 TEST(Close, outlasts_an_outage_of_the_logic_tier) {
   SimulatedCluster cluster(create_riders(1, 3), get_tiny_game());
   cluster.advance_time(2s);
@@ -103,6 +136,50 @@ TEST(Close, of_an_older_handle_without_an_admission_keeps_the_session_of_its_suc
   cluster.advance_time(4s);
   EXPECT_FALSE(cluster.get_end_reason(successor));
   EXPECT_EQ(cluster.find_leader()->get_node().get_statistics().session_count, 1);
+}
+
+TEST(Close, of_an_older_handle_after_its_first_reply_keeps_the_session_of_its_successor) {
+  for (Duration delay{}; delay < 500ms; delay += 20ms) {
+    Scenario scenario = create_riders(1, 3);
+    scenario.link.base_delay_ms = 20;
+    SimulatedCluster cluster(scenario, get_tiny_game(), {.player_restart_count_max = 1});
+    SimulatedDevice& older = cluster.get_player("p1");
+    older.cut_radio(1500ms);
+    cluster.advance_time(500ms);
+    const SimulatedDevice& successor = cluster.restart_player(older);
+    cluster.advance_time(1s + delay);
+    older.leave();
+    cluster.advance_time(3s);
+    EXPECT_FALSE(cluster.get_end_reason(successor)) << "delay_ms=" << delay / 1ms;
+  }
+}
+
+/// Sends 3 inputs and starts the close, as twinrender_client_destroy() does. Returns how long the close takes.
+Duration close_after_inputs(SimulatedCluster& cluster, SimulatedDevice& player) {
+  const Duration start_time = cluster.get_time();
+  player.execute([&] {
+    for (int index = 0; index < 3; ++index) {
+      EXPECT_EQ(player.get_client().send_input(player.read_clock(), Bytes{1}).status, InputStatus::queued);
+    }
+    player.get_client().start_close(player.read_clock());
+  });
+  EXPECT_TRUE(cluster.run_until([&] { return player.get_client().get_deadline() == never; }, 3s));
+  return cluster.get_time() - start_time;
+}
+
+TEST(LingeringClose, ends_the_session_of_a_restarted_application_that_has_had_no_reply) {
+  EXPECT_TRUE(try_close_after_restart([](SimulatedCluster& cluster, SimulatedDevice& device) {
+    cluster.advance_time(20ms);
+    device.execute([&] { device.get_client().start_close(device.read_clock()); });
+    EXPECT_TRUE(cluster.run_until([&] { return device.get_client().get_deadline() == never; }, 100ms));
+  }));
+}
+
+TEST(LingeringClose, waits_for_450_ms_without_a_radio) {
+  SimulatedCluster cluster(create_riders(1), get_tiny_game());
+  cluster.advance_time(2s);
+  cluster.get_player("p1").cut_radio(5s);
+  EXPECT_LT(close_after_inputs(cluster, cluster.get_player("p1")), 500ms);
 }
 
 TEST(KnownIssue, close_before_the_first_reply_to_a_restarted_application_ends_the_session) {

@@ -118,6 +118,15 @@ TEST_F(LoadDelayTest, a_recovery_leaves_a_ready_renderer_that_hangs_in_its_first
   EXPECT_NEAR(measure_frame_rate(), ticks_per_second, 1);
 }
 
+TEST_F(LoadDelayTest, a_recovery_replaces_such_a_renderer_of_the_only_edge_within_2_s) {
+  spare_counts = {4, 4};
+  start_with_players(2, 1);
+  cluster->get_site("s1").crash();
+  next_step_times[RendererStep::frame] = 1h;
+  EXPECT_TRUE(cluster->run_until_served_by("p1", "s2", 1900ms));
+  EXPECT_THAT(next_step_times, testing::IsEmpty());
+}
+
 TEST_F(LoadDelayTest, a_join_leaves_a_ready_renderer_that_hangs_in_its_first_frame) {
   spare_counts = {4, 4};
   Scenario scenario = create_street(2, 20);

@@ -23,6 +23,25 @@ TEST_F(CApiClusterTest, destroying_a_failed_handle_leaves_its_session_resumable)
   play_until_event(TWINRENDER_EVENT_SESSION_STARTED, "", "session_resumed");
 }
 
+TEST_F(CApiClusterTest, destroying_a_restarted_handle_at_once_ends_the_session) {
+  start_session(0);
+  expect_taps_applied(1);
+  const ClientHandle predecessor = std::move(client);
+  // A reply can take longer than the close waits on a busy machine, so the restart repeats.
+  wait_until([&] {
+    connect_client(0);
+    EXPECT_EQ(twinrender_client_set_position(client.get(), 0, 0), TWINRENDER_OK);
+    client.reset();
+    std::this_thread::sleep_for(100ms);
+    for (twinrender_event event; twinrender_client_poll_event(predecessor.get(), &event) == TWINRENDER_OK;) {
+      if (event.type == TWINRENDER_EVENT_SESSION_EXPIRED) {
+        return true;
+      }
+    }
+    return false;
+  });
+}
+
 /// Returns the UDP sockets of this process that are bound to IPv6's wildcard address, as only a client's are.
 std::vector<int> find_client_sockets() {
   std::vector<int> descriptors;

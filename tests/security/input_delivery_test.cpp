@@ -95,6 +95,19 @@ TEST_F(InputDelivery, close_ends_the_session_after_the_lease_of_its_instance) {
   EXPECT_EQ(cluster.get_logic().get_statistics().session_count, 0);
 }
 
+TEST_F(InputDelivery, a_lingering_close_delivers_the_inputs_of_a_client_without_an_instance) {
+  play_for(1s);
+  cluster.run_for(8s);
+  send_large_input();
+  const InputSequence sequence = send_large_input().sequence;
+  player.get_client().start_close(cluster.now);
+  play_for(500ms);
+  EXPECT_EQ(player.get_client().get_deadline(), never);
+  // The player's script may add a move.
+  EXPECT_GE(cluster.get_logic().get_statistics().applied_input_count, sequence);
+  EXPECT_EQ(cluster.get_logic().get_statistics().session_count, 0);
+}
+
 TEST_F(InputDelivery, close_of_a_replaced_client_does_not_affect_its_successor) {
   play_for(1s);
   ScriptedPlayer successor(cluster, 1);

@@ -241,6 +241,23 @@ TEST_F(AttemptStateMachineTest, recovers_on_a_configured_site_that_the_last_site
   EXPECT_LT(run_until_served_by("a2"), 1s);
 }
 
+TEST_F(AttemptStateMachineTest, a_twin_that_contradicts_the_inputs_is_cancelled_and_such_a_source_ends_the_client) {
+  context.inputs.record_frame({.state_tick = 10, .input_sequence = 1});
+  const auto contradict_inputs = [&](const std::string& server_id) {
+    servers[server_id].stream_status.first_acknowledged_sequence = 1;
+    servers[server_id].stream_status.acknowledged_ticks = {11};
+  };
+  contradict_inputs("b");
+  do_frames_match = false;
+  position = sites[2].position;
+  run_for(5s);
+  EXPECT_THAT(take_results(), testing::Contains("handover b cancelled twin_ended"));
+  EXPECT_FALSE(attempts.is_closed());
+  contradict_inputs("a");
+  run_for(100ms);
+  EXPECT_TRUE(attempts.is_rolled_back());
+}
+
 TEST_F(AttemptStateMachineTest, evacuates_to_a_sibling_and_stays_there) {
   set_slow("a", true);
   EXPECT_LT(run_until_served_by("a2"), freeze_window_lead + 200ms);

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "client/sites/site_directory.h"
+#include "protocol/site_listing.h"
 
 namespace twinrender {
 namespace {
@@ -31,8 +32,9 @@ SiteList receive_pages(SiteList known_servers, const EncodedSiteUpdate& encoded)
 TEST(SiteUpdate, pages_carry_every_server_of_the_20_nearest_sites) {
   for (const std::size_t id_size : {std::size_t{3}, site_id_size_max}) {
     const SiteList servers = create_servers(id_size);
-    EXPECT_THAT(receive_pages({}, encode_site_update({}, servers, {}, {})),
-                testing::UnorderedElementsAreArray(servers.begin(), servers.begin() + 119));
+    const SiteList received_servers = receive_pages({}, encode_site_update({}, servers, {}, {}));
+    EXPECT_THAT(received_servers, testing::IsSupersetOf(servers.begin(), servers.begin() + 119));
+    EXPECT_THAT(received_servers, testing::UnorderedElementsAreArray(select_edge_servers(servers, {})));
   }
 }
 

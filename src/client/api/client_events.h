@@ -9,6 +9,8 @@
 
 namespace twinrender {
 
+struct SiteUpdate;
+
 /// Reported once per input, in sequence order, and again if an edge ever names another tick for it.
 struct InputAcknowledged {
   InputSequence sequence = 0;
@@ -34,8 +36,9 @@ struct SessionExpired {
   AttemptReason reason = AttemptReason::session_closed;
 };
 
+/// An edge has told the client of servers, and that has changed its list.
 struct SitesChanged {
-  std::shared_ptr<const SiteList> sites;
+  std::shared_ptr<const SiteUpdate> update;
 };
 
 /// Why no frame comes. Of several that apply, as at different sites, the first is reported. docs/integration.md

@@ -34,6 +34,8 @@ struct Attempt {
   int timely_frame_count = 0;
   /// Set by the first status in which the twin's renderer loads or warms up.
   std::optional<Preparation> preparation;
+  /// Of the first status in which the twin's renderer has loaded and warms up.
+  TimePoint warm_up_time = never;
   /// Set at admission.
   std::unique_ptr<Stream> twin;
 };

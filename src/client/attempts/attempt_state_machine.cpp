@@ -47,6 +47,7 @@ SearchEnvironment create_search_environment(ClientContext& context) {
 }  // namespace
 
 void AttemptStateMachine::handle_reply(TimePoint now, const HandshakeReply& reply) {
+  receive_time_ = now;
   const Candidate* candidate = search_ ? search_->handle_reply(now, reply) : nullptr;
   if (auto* probing = std::get_if<Probing>(&state_); probing != nullptr && candidate == nullptr) {
     candidate = probing->probe.handle_reply(now, reply);
@@ -98,9 +99,10 @@ bool AttemptStateMachine::handle_stream_datagram(TimePoint now, StreamEpoch stre
   }
   const bool had_renderer_failed = has_renderer_failed(*stream);
   const Tick decoded_tick = stream->get_feedback().decoded_tick;
-  if (!context_.handle_datagram(now, *stream, datagram)) {
+  if (!context_.handle_datagram(now, *stream, datagram, stream == get_twin() && !is_replacing_source())) {
     return false;
   }
+  receive_time_ = now;
   if (stream == get_twin() && get_timely_tick(context_.timeline, *stream) > decoded_tick) {
     record_twin_frame(now);
   }
@@ -134,6 +136,7 @@ void AttemptStateMachine::advance_state(TimePoint now) {
   if (is_closed()) {
     return;
   }
+  connect_time_ = std::min(connect_time_, now);
   planner_.record_wakeup(now);
   apply_pending_credentials();
   if (now >= reporter_.get_deadline()) {
@@ -381,8 +384,15 @@ const Candidate* AttemptStateMachine::find_faster_destination(TimePoint now) {
   }
   // A load that is late is expected to take as long again.
   const Duration ready_delay = std::max<Duration>(status.ready_delay_ms * 1ms, now - attempt_->preparation->ready_time);
-  return search_->find_faster_server(now, attempt_->destination.site.id, ready_delay, attempt_->start_time,
-                                     get_search_criteria(now));
+  // A renderer that hangs in its first frame is left for another of its own server, if none else has been found.
+  if (status.phase == StreamPhase::warming_up) {
+    attempt_->warm_up_time = std::min(attempt_->warm_up_time, now);
+  }
+  const bool may_repeat = now - recovery_deadline / 2 > attempt_->warm_up_time && search_->is_last_attempt_due(now) &&
+                          !search_->is_last_attempt_due(attempt_->start_time);
+  return search_->find_faster_server(now,
+                                     may_repeat ? std::string_view{} : std::string_view(attempt_->destination.site.id),
+                                     ready_delay, attempt_->start_time, get_search_criteria(now));
 }
 
 SearchCriteria AttemptStateMachine::get_search_criteria(TimePoint now) const {
@@ -402,6 +412,9 @@ SearchCriteria AttemptStateMachine::get_search_criteria(TimePoint now) const {
 }
 
 void AttemptStateMachine::start_replacement(TimePoint now) {
+  if (is_close_ready(now)) {
+    return;
+  }
   const AttemptKind kind = search_->get_kind();
   if (const Candidate* candidate = search_->choose_site(now, get_search_criteria(now))) {
     if (kind == AttemptKind::join) {
@@ -423,15 +436,18 @@ void AttemptStateMachine::start_replacement(TimePoint now) {
   }
 }
 
-void AttemptStateMachine::assign_incarnation_id(TimePoint now) {
+void AttemptStateMachine::assign_incarnation_id(TimePoint now, Duration round_trip) {
   if (highest_stream_epoch_ == 0) {
+    // The clock's estimate is late by up to round_trip, which must not make this handle older than its predecessor.
+    const auto age = static_cast<TickCount>(count_ticks(std::max(now - connect_time_ - round_trip, Duration{})));
     context_.incarnation_id =
-        create_incarnation_id(context_.timeline.get_current_tick(now), context_.incarnation_id.get_value());
+        create_incarnation_id(context_.timeline.get_current_tick(now), context_.incarnation_id.get_value(), age,
+                              context_.timeline.get_clock_epoch());
   }
 }
 
 void AttemptStateMachine::start_attempt(TimePoint now, AttemptKind kind, Candidate destination) {
-  assign_incarnation_id(now);
+  assign_incarnation_id(now, destination.round_trip);
   attempt_ =
       std::make_unique<Attempt>(now, context_, kind, ++highest_stream_epoch_, source_.get(), std::move(destination));
   if (!context_.is_session_open) {
@@ -711,35 +727,62 @@ void AttemptStateMachine::close_session(TimePoint now) {
   if (messages.empty()) {
     messages.emplace_back(StreamRelease{.should_close_session = true});
   }
-  const std::string asked_site_id = was_admitted_ ? std::string{} : send_close_with_attach(now);
+  const Candidate* working_server = search_ ? search_->find_least_penalized(now, {}) : nullptr;
+  SiteList sites = context_.selector.rank_sites(server_sample_size);
+  if (working_server != nullptr) {
+    std::erase_if(sites, [&](const SiteDescriptor& site) { return site.id == working_server->site.id; });
+    if (was_admitted_) {
+      sites.push_back(working_server->site);
+    } else {
+      send_close_with_attach(now, *working_server);
+    }
+  }
   enter_closed(now, AttemptReason::session_closed, true, messages);
   // The instances may have expired or may not exist yet, and their edges may die before the close commits.
   if (highest_stream_epoch_ != 0) {
     // A handle that every edge has refused, as for its compatibility_id, could not have replaced a predecessor.
-    const CloseRequest request{context_.incarnation_id, highest_stream_epoch_,
-                               was_admitted_ && !context_.is_session_open ? first_state_tick_ : Tick{}};
-    for (SiteDescriptor& site : context_.selector.rank_sites(server_sample_size)) {
-      if (site.id != asked_site_id) {
-        send_handshake(now, context_, {.site = std::move(site)}, {.close = request});
-      }
+    const CloseRequest request{
+        context_.incarnation_id, highest_stream_epoch_,
+        was_admitted_ && !context_.is_session_open ? std::min(first_state_tick_, get_predecessor_tick_max()) : Tick{}};
+    for (SiteDescriptor& site : sites) {
+      send_handshake(now, context_, {.site = std::move(site)}, {.close = request});
     }
   }
 }
 
-std::string AttemptStateMachine::send_close_with_attach(TimePoint now) {
-  const Candidate* server = search_ ? search_->find_least_penalized(now, {}) : nullptr;
-  if (server == nullptr) {
-    return {};
-  }
-  assign_incarnation_id(now);
-  const AttachRequest attach{.cookie = server->status->cookie,
+Tick AttemptStateMachine::get_predecessor_tick_max() const {
+  return static_cast<Tick>(std::max<std::int64_t>(get_connect_tick(context_.incarnation_id), 1));
+}
+
+void AttemptStateMachine::send_close_with_attach(TimePoint now, const Candidate& server) {
+  assign_incarnation_id(now, server.round_trip);
+  const AttachRequest attach{.cookie = server.status->cookie,
                              .epoch = ++highest_stream_epoch_,
                              .kind = AttemptKind::join,
                              .compatibility_id = context_.settings.compatibility_id,
                              .incarnation_id = context_.incarnation_id};
-  send_handshake(now, context_, *server,
-                 {.attach = attach, .close = CloseRequest{attach.incarnation_id, attach.epoch}});
-  return server->site.id;
+  send_handshake(
+      now, context_, server,
+      {.attach = attach, .close = CloseRequest{attach.incarnation_id, attach.epoch, get_predecessor_tick_max()}});
+}
+
+bool AttemptStateMachine::is_close_ready(TimePoint now) const {
+  if (close_start_time_ == never || is_closed()) {
+    return false;
+  }
+  if (!context_.selector.has_position() || context_.selector.get_server_count() == 0 ||
+      now >= close_start_time_ + recovery_deadline ||
+      now >= std::max(close_start_time_, receive_time_) + attempt_timeout || (search_ && search_->find_refusal(now))) {
+    return true;
+  }
+  if (context_.inputs.get_pending_count() == 0) {
+    return !search_ ? source_ != nullptr : search_->find_least_penalized(now, {}) != nullptr;
+  }
+  // An instance that has answered since the start forwards the final inputs.
+  const Stream* stream = health_ == SourceHealth::healthy ? source_.get() : get_twin();
+  return context_.is_session_open && stream != nullptr && !stream->get_end() &&
+         stream->get_status().phase != StreamPhase::awaiting_state &&
+         TimePoint(stream->get_status().echoed_time) >= close_start_time_;
 }
 
 bool AttemptStateMachine::try_expire(TimePoint now, AttemptReason reason) {

@@ -27,6 +27,10 @@ class AttemptStateMachine {
   /// Call it at least once per tick, and at get_deadline().
   void advance_state(TimePoint now);
   [[nodiscard]] TimePoint get_deadline(TimePoint now) const;
+  /// See Client::start_close().
+  void start_close(TimePoint now) { close_start_time_ = std::min(close_start_time_, now); }
+  /// True after start_close(), once close_session() would reach an edge, or the wait for one has timed out.
+  [[nodiscard]] bool is_close_ready(TimePoint now) const;
   /// Ends the session and reports every unfinished attempt. It has no effect once is_closed().
   void close_session(TimePoint now);
   /// They apply once no attach request is pending, since its instance has the key of its first transmission.
@@ -120,7 +124,7 @@ class AttemptStateMachine {
   [[nodiscard]] SearchCriteria get_search_criteria(TimePoint now) const;
   void start_replacement(TimePoint now);
   /// It has no effect after the first attach request.
-  void assign_incarnation_id(TimePoint now);
+  void assign_incarnation_id(TimePoint now, Duration round_trip);
   void start_attempt(TimePoint now, AttemptKind kind, Candidate destination);
   void send_attach_request(TimePoint now);
   void handle_attach_reply(TimePoint now, const AttachReply& reply);
@@ -149,8 +153,9 @@ class AttemptStateMachine {
   void enter_closed(TimePoint now, AttemptReason reason, bool is_abandoned,
                     const std::vector<UplinkMessage>& last_messages);
   /// Lets a server with room decide whether this client, which no edge has admitted, closes a predecessor's session.
-  /// Returns its id, or an empty one.
-  std::string send_close_with_attach(TimePoint now);
+  void send_close_with_attach(TimePoint now, const Candidate& server);
+  /// Returns the last tick at which a holder of the session may have started, if it is older than this client.
+  [[nodiscard]] Tick get_predecessor_tick_max() const;
   void publish_attempt(const AttemptFinished& attempt);
 
   ClientContext& context_;
@@ -177,6 +182,9 @@ class AttemptStateMachine {
   TimePoint starvation_attempt_time_ = distant_past;  ///< Of the last attempt to replace a starved source.
   TimePoint next_join_refusal_time_ = distant_past;
   TimePoint refresh_time_ = distant_past;
+  TimePoint connect_time_ = never;
+  TimePoint receive_time_ = distant_past;  ///< Of the last authentic datagram.
+  TimePoint close_start_time_ = never;
 };
 
 }  // namespace twinrender

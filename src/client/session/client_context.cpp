@@ -4,7 +4,7 @@
 
 namespace twinrender {
 
-bool ClientContext::handle_datagram(TimePoint now, Stream& stream, MutableByteView datagram) {
+bool ClientContext::handle_datagram(TimePoint now, Stream& stream, MutableByteView datagram, bool is_gated) {
   std::optional<StreamObservations> observations = stream.handle_datagram(now, datagram, link.get_estimate());
   if (!observations) {
     return false;
@@ -13,7 +13,7 @@ bool ClientContext::handle_datagram(TimePoint now, Stream& stream, MutableByteVi
     link.record_shard(now, *observations->shard);
   }
   if (observations->status) {
-    handle_status(now, stream, *observations);
+    handle_status(now, stream, *observations, is_gated);
   } else if (observations->site_update) {
     handle_site_update(stream.get_site().id, *observations->site_update);
   } else if (const std::optional<StreamEnd>& end = observations->end) {
@@ -42,16 +42,19 @@ void ClientContext::exclude_unlisted_sites(const std::string& serving_site_id) {
   }
 }
 
-void ClientContext::handle_status(TimePoint now, Stream& stream, StreamObservations& observations) {
+void ClientContext::handle_status(TimePoint now, Stream& stream, StreamObservations& observations, bool is_gated) {
   const StreamStatus& status = observations.status.value();
   std::optional<ReceivedFrame>& frame = observations.frame;
   if (inputs.is_rolled_back(status) || (frame && inputs.is_rolled_back(frame->header, status))) {
-    stream.set_end({AttemptReason::session_rolled_back});
+    // A twin that contradicts the client may be wrong itself. After a restore, the source or its replacement does too.
+    stream.set_end({is_gated ? AttemptReason::twin_ended : AttemptReason::session_rolled_back});
     return;
   }
   if (frame) {
     is_session_open = true;
-    inputs.record_frame(frame->header);
+    if (!is_gated) {
+      inputs.record_frame(frame->header);
+    }
     session.record_frame(frame->header, events);
     cues.add_cues(stream.get_stream_epoch(), std::exchange(frame->header.cues, {}));
     stream.accept_frame(std::move(*frame));
@@ -95,12 +98,16 @@ void ClientContext::handle_site_update(const std::string& site_id, const SiteUpd
   session.handle_correction(update.corrected_tick, events);
   stalls.set_site_stalls(site_id, update.stalls);
   stalls.set_hotspots(update.hotspots);
+  merge_sites(update);
+}
+
+void ClientContext::merge_sites(const SiteUpdate& update) {
   if (std::shared_ptr<const SiteList> sites = merge_site_update(*settings.sites, update)) {
     addresses.record_advertised_sites(update.sites);
     settings.sites = sites;
     has_unlisted_sites_ = false;
     selector.set_sites(std::move(sites));
-    events.push(SitesChanged{settings.sites});
+    events.push(SitesChanged{std::make_shared<SiteUpdate>(update)});
   }
 }
 

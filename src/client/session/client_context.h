@@ -34,8 +34,10 @@ struct ClientContext {
         incarnation_id(std::max<IncarnationId>(1, random.draw<IncarnationId>())) {}
 
   /// Passes datagram to stream, and what the stream observes to the components. Returns false if datagram is malformed,
-  /// forged or replayed.
-  bool handle_datagram(TimePoint now, Stream& stream, MutableByteView datagram);
+  /// forged or replayed. is_gated is true for a twin that must still match a working source.
+  bool handle_datagram(TimePoint now, Stream& stream, MutableByteView datagram, bool is_gated);
+  /// Applies the servers of update to the list of sites.
+  void merge_sites(const SiteUpdate& update);
   /// clock has arrived at time, and answers a request after round_trip.
   void add_clock_reading(TimePoint time, const TickClockReading& clock, Duration round_trip);
   [[nodiscard]] RoutingId draw_routing_id() const;
@@ -74,7 +76,7 @@ struct ClientContext {
   int displayed_second_count = 0;
 
  private:
-  void handle_status(TimePoint now, Stream& stream, StreamObservations& observations);
+  void handle_status(TimePoint now, Stream& stream, StreamObservations& observations, bool is_gated);
   void handle_round_trip(const RoundTripSample& sample, const TickClockReading& clock);
   void handle_site_update(const std::string& site_id, const SiteUpdate& update);
 

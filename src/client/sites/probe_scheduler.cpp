@@ -1,5 +1,7 @@
 #include "client/sites/probe_scheduler.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <ranges>
 #include <utility>
 
@@ -19,11 +21,17 @@ constexpr Duration congestion_duration_max = 1s;
 }  // namespace
 
 void ProbeScheduler::set_sites(SiteList sites, std::uint32_t& last_tag) {
+  absl::flat_hash_map<std::string, const Entry*> known_entries;
+  known_entries.reserve(entries_.size());
+  for (const Entry& entry : entries_) {
+    known_entries.emplace(entry.candidate.site.id, &entry);
+  }
   std::vector<Entry> entries;
   entries.reserve(sites.size());
   for (SiteDescriptor& site : sites) {
-    const auto known = std::ranges::find_if(entries_, [&](const Entry& entry) { return entry.candidate.site == site; });
-    entries.push_back(known != entries_.end() ? *known : Entry{{.site = std::move(site), .tag = ++last_tag}});
+    const auto known = known_entries.find(site.id);
+    const bool is_known = known != known_entries.end() && known->second->candidate.site == site;
+    entries.push_back(is_known ? *known->second : Entry{{.site = std::move(site), .tag = ++last_tag}});
   }
   entries_ = std::move(entries);
 }

@@ -3,7 +3,7 @@
 #include <string_view>
 
 #include "protocol/identifiers.h"
-#include "protocol/seeded_random.h"
+#include "protocol/text_random.h"
 
 namespace twinrender {
 
@@ -11,11 +11,7 @@ namespace twinrender {
 /// with the lowest ratio of rank to weight. Ranks are distributed exponentially, so each server's share of the
 /// sessions is proportional to its weight.
 [[nodiscard]] inline double compute_server_rank(SessionId session_id, std::string_view server_id) {
-  SeededRandom random(session_id.get_value());
-  for (const char character : server_id) {
-    random = SeededRandom(random(), static_cast<unsigned char>(character));
-  }
-  return random.draw_exponential(1);
+  return create_text_random(session_id.get_value(), server_id).draw_exponential(1);
 }
 
 }  // namespace twinrender

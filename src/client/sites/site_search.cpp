@@ -17,6 +17,10 @@ constexpr Duration load_delay_tolerance = 250ms;
 /// Samples six sites in time for a recovery within 2 s.
 constexpr Duration remote_probe_interval = 200ms;
 
+std::pair<double, double> get_site_key(const SiteDescriptor& server) {
+  return {server.position.latitude, server.position.longitude};
+}
+
 }  // namespace
 
 SiteSearch::SiteSearch(TimePoint now, SearchEnvironment environment, AttemptKind kind, Duration expected_round_trip)
@@ -51,15 +55,17 @@ void SiteSearch::rank_sites(TimePoint now) {
   samples_.clear();
   // The widest scope may omit servers of a large site, so each ranking then takes another sample.
   const SessionId sample_id = is_overflowing_ ? environment_.random.draw<SessionId>() : environment_.session_id;
-  const std::size_t distant_site_count = is_prolonged(now) ? environment_.selector.get_server_count() : scope_size_max;
-  SiteList sites =
-      environment_.selector.rank_sites(distant_probe_count_ > 0 ? distant_site_count : scope_offset_ + scope_size_);
-  scope_offset_ = scope_offset_ < sites.size() ? scope_offset_ : 0;
-  std::ranges::rotate(sites, sites.begin() + static_cast<std::ptrdiff_t>(scope_offset_));
+  ranked_server_count_ = environment_.selector.get_server_count();
+  const bool should_rank_all = !passed_sites_.empty() || (distant_probe_count_ > 0 && is_prolonged(now));
+  const std::size_t nearest_count = distant_probe_count_ > 0 ? scope_size_max : scope_size_;
+  SiteList sites = environment_.selector.rank_sites(should_rank_all ? ranked_server_count_ : nearest_count);
+  const auto is_passed = [&](const SiteDescriptor& site) { return passed_sites_.contains(get_site_key(site)); };
+  is_cycle_complete_ = std::ranges::all_of(sites, is_passed);
   SiteList servers;
+  SiteList distant_servers;
   for (SiteDescriptor& site : sites) {
-    if (samples_.size() == scope_size_) {
-      servers.push_back(std::move(site));
+    if (samples_.size() == scope_size_ || (is_passed(site) && !is_cycle_complete_)) {
+      distant_servers.push_back(std::move(site));
       continue;
     }
     const SiteList siblings = environment_.selector.rank_servers(now, site.position, sample_id);
@@ -67,11 +73,23 @@ void SiteSearch::rank_sites(TimePoint now) {
     samples_.push_back({servers.size(), sample_size, siblings.size()});
     std::copy_n(siblings.begin(), sample_size, std::back_inserter(servers));
   }
+  std::ranges::move(distant_servers, std::back_inserter(servers));
   scheduler_.set_sites(std::move(servers), environment_.last_tag);
 }
 
+const Candidate* SiteSearch::handle_reply(TimePoint now, const HandshakeReply& reply) {
+  const Candidate* server = scheduler_.handle_reply(now, reply);
+  const auto is_server = [&](std::size_t rank) { return &scheduler_.get_candidate(rank) == server; };
+  // The reply of a distant site can take longer than its turn in the scope.
+  if (server != nullptr && get_spare_count(now, *server, {}) > 0 && std::ranges::none_of(get_scope(), is_server) &&
+      passed_sites_.erase(get_site_key(server->site)) > 0) {
+    ranking_time_ = distant_past;
+  }
+  return server;
+}
+
 void SiteSearch::send_probes(TimePoint now) {
-  if (now - ranking_time_ >= status_lifetime) {
+  if (now - ranking_time_ >= status_lifetime || environment_.selector.get_server_count() != ranked_server_count_) {
     rank_sites(now);
   }
   const ProbeScheduler::SendFunction send = [&](const Candidate& candidate) { send_probe(now, candidate); };
@@ -351,9 +369,12 @@ const Candidate* SiteSearch::find_faster_server(TimePoint now, std::string_view 
       ready_delay = delay;
     }
   }
-  if (fastest == nullptr && ready_delay > load_delay_tolerance && can_widen_scope(now) &&
-      now - scope_probe_time_ >= reply_timeout + expected_round_trip_) {
-    widen_scope(now);
+  if (fastest == nullptr && now - scope_probe_time_ >= reply_timeout + expected_round_trip_) {
+    if (ready_delay > load_delay_tolerance && can_widen_scope(now)) {
+      widen_scope(now);
+    } else if (ready_delay > recovery_deadline / 2) {
+      advance_scope(now);
+    }
   }
   return fastest;
 }
@@ -384,18 +405,25 @@ void SiteSearch::widen_scope(TimePoint now) {
 }
 
 void SiteSearch::advance_scope(TimePoint now) {
-  if (!is_prolonged(now) || now - scope_probe_time_ < reply_timeout + expected_round_trip_) {
+  if (!is_prolonged(now) || ((passed_sites_.empty() || is_cycle_complete_) && !has_current_site(now))) {
     return;
   }
-  // A join that working sites refuse reports that, and takes no room in another district.
-  const bool should_leave_nearest = samples_.size() == scope_size_max && has_current_site(now) &&
-                                    (kind_ == AttemptKind::recovery || !has_current_site(now, get_scope().size()));
-  if (scope_offset_ > 0 || should_leave_nearest) {
-    scope_offset_ += scope_size_max;
-    scope_probe_time_ = now;
-    rank_sites(now);
-    send_probes(now);
+  // Once a join has found the whole city full, it probes no more than in a fixed scope.
+  const Duration turn_duration =
+      kind_ == AttemptKind::join && has_completed_cycle_ ? status_lifetime : reply_timeout + expected_round_trip_;
+  if ((passed_sites_.empty() && samples_.size() < scope_size_max) || now - scope_probe_time_ < turn_duration) {
+    return;
   }
+  if (is_cycle_complete_) {
+    has_completed_cycle_ = true;
+    passed_sites_.clear();
+  }
+  for (const SiteSample& sample : samples_) {
+    passed_sites_.insert(get_site_key(scheduler_.get_candidate(sample.first_rank).site));
+  }
+  scope_probe_time_ = now;
+  rank_sites(now);
+  send_probes(now);
 }
 
 void SiteSearch::claim_overflow(TimePoint now) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "client/sites/probe_scheduler.h"
 #include "client/sites/site_selector.h"
@@ -43,9 +44,7 @@ class SiteSearch {
   /// Call it at least once per tick.
   void send_probes(TimePoint now);
   /// See ProbeScheduler::handle_reply().
-  const Candidate* handle_reply(TimePoint now, const HandshakeReply& reply) {
-    return scheduler_.handle_reply(now, reply);
-  }
+  const Candidate* handle_reply(TimePoint now, const HandshakeReply& reply);
   /// Sets the rate of retransmissions for the replacement of source_id. On a lossy link, they do not back off while an
   /// attempt could still meet recovery_deadline. The source's server gets none until the search is prolonged, since a
   /// stalled one would answer them all before it renders.
@@ -74,6 +73,10 @@ class SiteSearch {
   [[nodiscard]] TimePoint get_queue_end_time() const { return scheduler_.get_queue_end_time(); }
   /// True once the search has outlasted an ordinary recovery and a leader failover.
   [[nodiscard]] bool is_prolonged(TimePoint now) const { return now - start_time_ >= status_lifetime; }
+  /// True once recovery_deadline leaves time for no more than one attempt.
+  [[nodiscard]] bool is_last_attempt_due(TimePoint now) const {
+    return now - start_time_ >= recovery_deadline - attempt_timeout;
+  }
   [[nodiscard]] AttemptKind get_kind() const { return kind_; }
 
  private:
@@ -116,7 +119,7 @@ class SiteSearch {
   void send_probe(TimePoint now, const Candidate& candidate) const;
   [[nodiscard]] bool can_widen_scope(TimePoint now) const;
   void widen_scope(TimePoint now);
-  /// Replaces the widest scope with the sites that follow it, or with the nearest ones after the farthest.
+  /// Replaces the widest scope with the nearest sites that it has not had yet, or with the nearest ones after the last.
   void advance_scope(TimePoint now);
   void claim_overflow(TimePoint now);
 
@@ -142,7 +145,11 @@ class SiteSearch {
   TimePoint start_time_;
   ProbeScheduler scheduler_;
   std::size_t scope_size_;
-  std::size_t scope_offset_ = 0;  ///< The number of sites that are nearer than the scope.
+  /// The latitudes and longitudes of the sites that the widest scope has passed in its present cycle.
+  std::set<std::pair<double, double>> passed_sites_;
+  bool is_cycle_complete_ = false;  ///< The present scope was chosen when all known sites had been passed.
+  bool has_completed_cycle_ = false;
+  std::size_t ranked_server_count_ = 0;
   Duration expected_round_trip_;
   /// When the scope's sites were last all probed anew.
   TimePoint scope_probe_time_ = distant_past;

@@ -1,19 +1,9 @@
 #include "logic/feed/site_neighborhood.h"
 
-#include "protocol/nearest_sites.h"
+#include "protocol/site_listing.h"
 #include "world/site_table.h"
 
 namespace twinrender {
-namespace {
-
-/// Covers an edge whose arithmetic rounds a distance differently.
-constexpr double radius_margin_m = 1;
-
-bool is_within(const Projection& projection, double radius_m, const SiteDescriptor& server) {
-  return get_distance_m(projection.project(server.position), {}) <= radius_m;
-}
-
-}  // namespace
 
 bool SiteNeighborhood::has_server(const std::string& id) const {
   return std::ranges::binary_search(servers_, id, {}, &SiteDescriptor::id);
@@ -24,15 +14,14 @@ std::vector<SiteChange> SiteNeighborhood::apply_changes(std::span<const SiteChan
   if (changes.empty()) {
     return {};
   }
-  const Projection projection(center_.value_or(GeoPosition{}));
-  // Additions cannot raise the radius, so the new part is among the present servers and the added ones.
+  // An addition only displaces servers, so the new part is among the present servers and the added ones.
   std::optional<SiteList> candidates;
   for (const SiteChange& change : changes) {
     const auto* registration = std::get_if<RegisterSiteCommand>(&change);
     if (has_server(registration != nullptr ? registration->site.id : std::get<RemoveSiteCommand>(change).site_id)) {
       return update_servers(directory);
     }
-    if (candidates || (registration != nullptr && is_within(projection, radius_m_, registration->site))) {
+    if (candidates || registration != nullptr) {
       apply_site_change(candidates ? *candidates : candidates.emplace(servers_), change);
     }
   }
@@ -40,14 +29,8 @@ std::vector<SiteChange> SiteNeighborhood::apply_changes(std::span<const SiteChan
 }
 
 std::vector<SiteChange> SiteNeighborhood::update_servers(const SiteList& directory) {
-  const Projection projection(center_.value_or(GeoPosition{}));
-  if (center_) {
-    radius_m_ = compute_listing_radius_m(directory, projection) + radius_margin_m;
-  }
-  SiteList servers;
-  std::ranges::copy_if(directory, std::back_inserter(servers),
-                       [&](const SiteDescriptor& server) { return is_within(projection, radius_m_, server); });
-  const SiteList previous_servers = std::exchange(servers_, std::move(servers));
+  const SiteList previous_servers =
+      std::exchange(servers_, center_ ? select_edge_servers(directory, *center_) : directory);
 
   std::vector<SiteChange> changes;
   for (const SiteDescriptor& server : previous_servers) {

@@ -1,13 +1,11 @@
 #pragma once
 
-#include <limits>
-
 #include "protocol/feed_messages.h"
 
 namespace twinrender {
 
-/// The part of the site directory that one edge holds: every server up to the first site that the edge no longer lists
-/// to its clients. It is a function of the directory alone, so all feed nodes give an edge the same.
+/// The part of the site directory that one edge holds: see select_edge_servers(). It is a function of the directory
+/// alone, so all feed nodes give an edge the same.
 class SiteNeighborhood {
  public:
   /// Without center, it is the whole directory.
@@ -23,7 +21,6 @@ class SiteNeighborhood {
   [[nodiscard]] bool has_server(const std::string& id) const;
 
   std::optional<GeoPosition> center_;
-  double radius_m_ = std::numeric_limits<double>::infinity();
   SiteList servers_;  ///< In ascending id order.
 };
 

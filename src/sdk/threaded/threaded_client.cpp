@@ -16,6 +16,8 @@ constexpr std::size_t outbox_size_max = 1024;
 constexpr std::size_t receive_count_max = 64;
 /// Bounds the delay after a step of the application's clock.
 constexpr Duration sleep_time_max = 100ms;
+/// See Client::start_close().
+constexpr Duration close_timeout = 2s;
 
 UnlockedRunner create_unlocked_runner(std::unique_lock<std::mutex>& lock) {
   return [&lock](const std::function<void()>& work) {
@@ -77,9 +79,9 @@ void ThreadedClient::notify_video_thread() {
 void ThreadedClient::run_network_thread(const std::stop_token& stop_token) noexcept {
   try {
     while (!stop_token.stop_requested()) {
-      receive_datagrams(send_due_datagrams(false));
+      receive_datagrams(send_due_datagrams());
     }
-    send_due_datagrams(true);
+    close_session();
   } catch (...) {
     const std::scoped_lock lock(mutex_);
     core_.record_failure(std::current_exception());
@@ -102,11 +104,27 @@ void ThreadedClient::run_video_thread(const std::stop_token& stop_token) noexcep
   }
 }
 
-Duration ThreadedClient::send_due_datagrams(bool should_close) {
-  std::unique_lock lock(mutex_);
-  if (should_close) {
-    core_.close_session();
+void ThreadedClient::close_session() {
+  const auto run_locked = [&](const auto& operation) {
+    const std::scoped_lock lock(mutex_);
+    return core_.run_operation(operation);
+  };
+  run_locked([](Client& client, TimePoint now) { client.start_close(now); });
+  // The client's own timeouts follow the application's clock, which may have stopped.
+  for (const auto end_time = std::chrono::steady_clock::now() + close_timeout;
+       std::chrono::steady_clock::now() < end_time;) {
+    const Duration timeout = send_due_datagrams();
+    if (run_locked([](const Client& client, TimePoint /*now*/) { return client.get_deadline() == never; })) {
+      break;
+    }
+    receive_datagrams(timeout);
   }
+  run_locked([](Client& client, TimePoint now) { client.close(now); });
+  send_due_datagrams();
+}
+
+Duration ThreadedClient::send_due_datagrams() {
+  std::unique_lock lock(mutex_);
   const TimePoint now = core_.handle_timeout();
   notify_video_thread();
   const std::vector<QueuedDatagram> outbox = std::exchange(outbox_, {});

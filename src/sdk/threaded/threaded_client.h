@@ -32,7 +32,9 @@ class ThreadedClient final : public twinrender_client {
   void run_network_thread(const std::stop_token& stop_token) noexcept;
   void run_video_thread(const std::stop_token& stop_token) noexcept;
   /// Handles the client's timer, sends the outbox, and returns the time until the timer's next expiry.
-  Duration send_due_datagrams(bool should_close);
+  Duration send_due_datagrams();
+  /// Runs the client until it has sent its close. A client that has failed throws, and leaves its session open.
+  void close_session();
   void receive_datagrams(Duration timeout);
   /// These two require the lock.
   void notify_video_thread();
