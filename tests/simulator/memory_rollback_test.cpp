@@ -102,9 +102,9 @@ bool do_commits_resume_after_duplicate(Duration duplicate_clock_lag) {
   return wait_for_commits(cluster, 5s);
 }
 
-TEST(ThreeVotersKnownIssue, do_not_take_the_clock_of_a_former_duplicate_for_lost_time) {
+TEST(ThreeVoters, do_not_take_the_clock_of_a_former_duplicate_for_lost_time) {
   EXPECT_TRUE(do_commits_resume_after_duplicate(0s));
-  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(do_commits_resume_after_duplicate(10s)));
+  EXPECT_TRUE(do_commits_resume_after_duplicate(10s));
 }
 
 TEST(SixVoters, do_not_take_the_clock_of_a_former_duplicate_for_lost_time) {

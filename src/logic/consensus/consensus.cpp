@@ -78,8 +78,7 @@ class Consensus::Implementation {
       gossip_time_ = now;
       advance_resumption_check(now);
     }
-    if (previous_time != distant_past && now > previous_time + LostTimeDetector::inactivity_max &&
-        context.store.get_identity().cluster_id != 0) {
+    if (has_long_pause(previous_time, now) && context.store.get_identity().cluster_id != 0) {
       context.has_unchecked_pause = true;
       // The node has appended nothing since, so it has no entries to discard.
       participant.reset();
@@ -87,7 +86,9 @@ class Consensus::Implementation {
     }
     if (context.lost_time_detector.update_wall_clock(context.settings.read_wall_clock_offset()) &&
         context.store.get_identity().cluster_id != 0) {
-      suspect_lost_time(now, 0);
+      // A time service steps the clock at boot, when no peer's offset is known that could refute a suspicion. Until the
+      // process has taken part in Raft, a return to its memory equals a start on an old disk.
+      context.has_participated ? suspect_lost_time(now, 0, ClockJump::none) : return_to_gate(now);
     }
     if (now >= activity_deadline_) {
       activity_deadline_ = now + activity_interval;
@@ -175,9 +176,11 @@ class Consensus::Implementation {
 
   void handle_member_message(TimePoint now, NodeId sender_id, PeerMessage& message) {
     // The known offset is that of the later process, whose machine has another clock.
-    if (!is_from_superseded_process(sender_id, message) &&
-        context.lost_time_detector.has_peer_clock_jumped(now, sender_id, message)) {
-      suspect_lost_time(now, sender_id);
+    const bool is_superseded = is_from_superseded_process(sender_id, message);
+    if (const ClockJump jump =
+            is_superseded ? ClockJump::none : context.lost_time_detector.check_peer_clock(now, sender_id, message);
+        jump != ClockJump::none) {
+      suspect_lost_time(now, sender_id, jump);
     }
     compare_commits(now, sender_id, message);
     if (std::holds_alternative<PositionRequest>(message.body) && !context.fork_detector.is_forked(sender_id)) {
@@ -188,7 +191,9 @@ class Consensus::Implementation {
         context.reported_voters = reply->members;
       }
       learn_generations(now, reply->known_generations);
-      context.lost_time_detector.handle_reply(now, sender_id, message.send_time, *reply);
+      if (!is_from_superseded_process(sender_id, message)) {
+        context.lost_time_detector.handle_reply(now, sender_id, message);
+      }
       record_reply_latency(now, sender_id, *reply);
       if (resumption_check) {
         resumption_check->handle_reply(sender_id, *reply);
@@ -405,6 +410,14 @@ class Consensus::Implementation {
   std::map<NodeId, ForeignPeer> foreign_peers;
 
  private:
+  /// The node's own work is no pause. It may have continued after a memory snapshot, though, so a pause within it
+  /// extends to the whole time between the calls, unless the process has made no promise yet.
+  [[nodiscard]] bool has_long_pause(TimePoint previous_time, TimePoint now) const {
+    return previous_time != distant_past && now > previous_time + LostTimeDetector::inactivity_max &&
+           context.settings.get_longest_pause(previous_time) >
+               (context.has_participated ? unchecked_pause_max : LostTimeDetector::inactivity_max);
+  }
+
   /// Returns whether the node leads and awaits the result of resumption_check. A suspicion of lost time has priority.
   [[nodiscard]] bool is_leader_suspended() const {
     return resumption_check && participant && participant->get_leader() != nullptr &&
@@ -505,8 +518,8 @@ class Consensus::Implementation {
     }
   }
 
-  void suspect_lost_time(TimePoint now, NodeId jumped_peer_id) {
-    context.lost_time_detector.start_suspicion(now, context.random(), jumped_peer_id);
+  void suspect_lost_time(TimePoint now, NodeId jumped_peer_id, ClockJump jump) {
+    context.lost_time_detector.start_suspicion(now, context.random(), jumped_peer_id, jump);
     if (!participant && !applier.is_halted()) {
       recovery.suspect_lost_time(now);
     }

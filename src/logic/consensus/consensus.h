@@ -96,6 +96,9 @@ struct ConsensusSettings {
   PositionRecord* position_record = nullptr;
   /// Returns the wall clock minus the monotonic clock.
   std::function<Duration()> read_wall_clock_offset = [] { return Duration{}; };
+  /// Returns the longest time since its argument in which no thread of the process ran. The default counts any time
+  /// between two calls as such.
+  std::function<Duration(TimePoint)> get_longest_pause = [](TimePoint) { return Duration::max(); };
   /// Only for tests, which show that acknowledged entries are lost without the rule. No configuration sets it, since it
   /// gains nothing. See journal/quorums.md.
   SafetyRule disabled_rule = SafetyRule::none;

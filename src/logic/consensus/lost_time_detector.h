@@ -6,19 +6,27 @@
 
 namespace twinrender {
 
-/// Bounds a peer's monotonic clock minus this machine's.
+/// Bounds the monotonic clock of one process of a peer minus this machine's.
 struct PeerClockOffset {
   NodeId node_id = 0;
   Duration measurement_time{};
   Duration offset_min{};
   Duration offset_max{};
+  std::uint32_t start_id = 0;  ///< See PositionReply.
+  /// The process has passed the rejoin gate, so any other one that does gets a later Generation.
+  bool has_generation = false;
 };
+
+/// Tells which process of a peer has a clock that is ahead of the known offset.
+enum class ClockJump : std::uint8_t { none, same_process, new_process };
 
 /// Detects that this machine's monotonic clock has lost time, as when a virtual machine returns to a memory snapshot.
 /// The process and its disk then agree with each other, and both lack the promises of the lost time.
 ///
 /// A step of the wall clock raises a suspicion, and so does a voter whose monotonic clock has jumped ahead. A majority
-/// of the voters refutes it, if the offsets of their monotonic clocks from this one are unchanged.
+/// of the voters refutes it, if the offsets of their monotonic clocks from this one are unchanged. A voter's new
+/// process or duplicate may run on another machine, so it counts toward that majority as soon as another voter has
+/// refuted.
 class LostTimeDetector {
  public:
   /// Shorter steps and losses are ignored. It exceeds the round trip between voters.
@@ -31,15 +39,15 @@ class LostTimeDetector {
   /// wall_clock_offset is the wall clock minus the monotonic clock.
   explicit LostTimeDetector(Duration wall_clock_offset) : wall_clock_offset_(wall_clock_offset) {}
 
-  /// These two return true if the reading is a reason for start_suspicion().
+  /// These two tell whether the reading is a reason for start_suspicion().
   [[nodiscard]] bool update_wall_clock(Duration wall_clock_offset);
-  [[nodiscard]] bool has_peer_clock_jumped(TimePoint now, NodeId sender_id, const PeerMessage& message) const;
+  [[nodiscard]] ClockJump check_peer_clock(TimePoint now, NodeId sender_id, const PeerMessage& message);
   /// Returns true if message is delayed, or if its sender has rebooted or lost time since its last reply.
   [[nodiscard]] bool is_outdated(TimePoint now, NodeId sender_id, const PeerMessage& message) const;
   /// Only replies to a PositionRequest with nonce can refute the suspicion. jumped_peer_id is 0 for the wall clock.
-  void start_suspicion(TimePoint now, Nonce nonce, NodeId jumped_peer_id);
-  /// Measures the offset of a voter's clock. send_time is that of the message with reply.
-  void handle_reply(TimePoint now, NodeId sender_id, Duration send_time, const PositionReply& reply);
+  void start_suspicion(TimePoint now, Nonce nonce, NodeId jumped_peer_id, ClockJump jump);
+  /// Measures the offset of a voter's clock. message holds a PositionReply.
+  void handle_reply(TimePoint now, NodeId sender_id, const PeerMessage& message);
   /// Ends the suspicion if node_id and the voters that have refuted it are a majority of members.
   void resolve_suspicion(NodeId node_id, const Membership& members);
   /// Ends a suspicion that was not refuted, after the rejoin gate.
@@ -59,6 +67,7 @@ class LostTimeDetector {
     TimePoint start_time;
     Nonce nonce = 0;
     NodeId jumped_peer_id = 0;
+    ClockJump jump = ClockJump::none;
     std::set<NodeId> refuting_ids;
   };
 
