@@ -1,7 +1,6 @@
 // A running voter that returns to a memory snapshot, or is cloned, while the other holders of its commits are cut off.
 #include "history/quorum_rules.h"
 #include "simulator/voter_faults.h"
-#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {

@@ -4,8 +4,6 @@
 
 #include <set>
 
-#include "support/known_issue.h"
-
 namespace twinrender {
 namespace {
 
@@ -29,12 +27,12 @@ TEST_P(RandomSeeds, keep_every_promise) {
 INSTANTIATE_TEST_SUITE_P(Simulation, RandomSeeds,
                          testing::Combine(testing::Values(3, 4, 5, 6), testing::Range<std::uint64_t>(0, 4)));
 
-TEST(FourVotersKnownIssue, play_continues_after_a_duplicate_beside_a_paused_and_an_empty_voter) {
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(run_random_simulation({9'007'592, 4}).failure, ""));
+TEST(FourVoters, play_continues_after_a_duplicate_beside_a_paused_and_an_empty_voter) {
+  EXPECT_EQ(run_random_simulation({9'007'592, 4}).failure, "");
 }
 
-TEST(FourVotersKnownIssue, inputs_are_acknowledged_after_a_restart_beside_a_dead_and_an_empty_voter) {
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(run_random_simulation({9'007'463, 4}).failure, ""));
+TEST(FourVoters, inputs_are_acknowledged_after_a_restart_beside_a_dead_and_an_empty_voter) {
+  EXPECT_EQ(run_random_simulation({9'007'463, 4}).failure, "");
 }
 
 class PlantedBugs : public testing::TestWithParam<std::pair<std::string_view, PlantedBug>> {};
