@@ -118,6 +118,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [Edges that come and go](edge-fleets.md)
 - [Local cluster, dashboard and report page](dashboard.md)
 - [Connecting a game's backend](backend.md)
+- [Final replies to a backend](final-replies.md)
 - [Timelines](timelines.md)
 - [Fleets of edges](fleets.md)
 - [What an operator sees and can undo](operator-view.md)

@@ -5,6 +5,7 @@
 
 #include "logic/backup/backup_file.h"
 #include "protocol/incarnation_order.h"
+#include "support/known_issue.h"
 #include "support/logic_script.h"
 
 namespace twinrender {
@@ -239,6 +240,14 @@ TEST(CommandComparison, batch_of_format_8_is_compared_only_as_a_whole_after_a_re
   }
   EXPECT_EQ(world.apply_batch(1, {{1}, {2}, {3}}), BackendError::none);
   EXPECT_EQ(world.count_commands(), 3);
+}
+
+TEST(CommandComparison, known_issue_colliding_batch_of_format_8_conflicts_after_a_restart) {
+  ScriptedWorld world(8);
+  ASSERT_EQ(world.apply_batch(1, {{1}}), BackendError::none);
+  world.reload_snapshot();
+  const BackendError error = world.apply_batch(1, {{2, 0}});
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(error, BackendError::sequence_conflict));
 }
 
 TEST(CommandComparison, batch_that_format_8_applies_in_part_gets_neither_a_success_nor_a_refusal) {

@@ -1,4 +1,5 @@
 // A client's downlink fails for longer than the session timeout, while its uplink works.
+#include "support/known_issue.h"
 #include "support/simulated_street.h"
 
 namespace twinrender {
@@ -128,6 +129,14 @@ TEST_F(DownlinkOutage, keeps_the_session_of_a_device_with_a_wrong_wall_clock) {
   get_player().step_wall_clock(-1h);
   restart_edge();
   EXPECT_EQ(count_sessions_after_timeout(), 1U);
+}
+
+TEST_F(DownlinkOutage, known_issue_keeps_the_session_of_a_restarted_application_with_a_wrong_wall_clock) {
+  start_outage();
+  get_player().suspend(150s);
+  cluster->restart_player(get_player()).step_wall_clock(-1h);
+  const std::size_t session_count = count_sessions_after_timeout();
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(session_count, 1U));
 }
 
 TEST_F(DownlinkOutage, replayed_probe_renews_nothing_after_a_cold_restart_has_set_the_tick_clock_back) {
