@@ -1,0 +1,187 @@
+// Verdicts, timelines and events that state something false. Each test first runs without its trigger.
+#include <set>
+
+#include "daemon/telemetry/event_json.h"
+#include "determinism/determinism_check.h"
+#include "determinism/input_stream.h"
+#include "protocol/incarnation_order.h"
+#include "sdk/modified_game.h"
+#include "support/known_issue.h"
+#include "support/logic_script.h"
+#include "support/session_events.h"
+#include "support/simulated_street.h"
+
+namespace twinrender {
+namespace {
+
+TEST(FalseReports, determinism_finds_rules_that_diverge_only_for_accounts) {
+  const auto has_divergence = [](bool requires_account) {
+    ModifiedGame game;
+    std::uint32_t call_count = 0;
+    game.input_hook = [&](World& world, SessionId session_id) {
+      if (!requires_account || world.get_account(session_id) != 0) {
+        world.put_record(0, 1, encode_message(++call_count));
+      }
+    };
+    return check_determinism(game, create_plaza_scenario(1, 8, 2), 2).divergence.has_value();
+  };
+  ASSERT_TRUE(has_divergence(false));
+  const bool is_found = has_divergence(true);
+  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(is_found));
+}
+
+TEST(FalseReports, content_is_refused_beside_a_restarted_edge_that_lacks_it) {
+  LogicScript script;
+  const auto register_edge = [&](BootId boot_id, ContentVersion version_max) {
+    script.apply_commands({RegisterSiteCommand{.site = {"a"}, .boot_id = boot_id, .content_versions = {1, version_max}},
+                           RegisterSiteCommand{.site = {"b"}, .boot_id = 9, .content_versions = {1, 2}}});
+  };
+  const auto is_refused = [&] { return script.state.get_site_registry().find_content_refusal(2).has_value(); };
+  script.apply_commands(
+      {RegisterSiteCommand{.site = {"first"}, .boot_id = 8, .content_versions = {1, 1}}, RemoveSiteCommand{"first"}});
+  register_edge(1, 2);
+  ASSERT_FALSE(is_refused());
+  register_edge(2, 1);
+  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(is_refused()));
+  for (int entry_count = 0; entry_count < 180; ++entry_count) {
+    register_edge(2, 1);
+  }
+  EXPECT_TRUE(is_refused());
+}
+
+TEST(FalseReports, join_rejected_is_not_the_reason_for_a_token_of_another_account) {
+  LogicScript script;
+  AttachCommand command = make_join(1, 1);
+  command.account_id = 1;
+  command.token_expiry_unix_s = 100;
+  ASSERT_TRUE(script.apply_commands({command}).rejections.empty());
+  command.account_id = 2;
+  command.incarnation_id = 2;
+  const auto rejections = script.apply_commands({command}).rejections;
+  ASSERT_EQ(rejections.size(), 1U);
+  ASSERT_EQ(script.state.get_rule_failures().count, 0U);
+  EXPECT_KNOWN_FAILURE(EXPECT_NE(rejections.front().value.reason, AttemptReason::join_rejected));
+}
+
+TEST(FalseReports, cursor_stays_related_to_a_cold_copy_from_before_log_format_8) {
+  // Two histories continue one copy, each on the clock of another leader.
+  const auto have_common_branch = [](FormatVersion copy_version) {
+    std::array<LogicScript, 2> histories;
+    for (std::uint64_t clock_epoch = 2; LogicScript & history : histories) {
+      history.state.apply_entry({.version = copy_version, .tick = 1, .clock_epoch = 1});
+      history.state.apply_entry({.tick = 2, .clock_epoch = clock_epoch++});
+    }
+    return find_common_sequence(histories[0].state.get_backend().outbox.get_end(),
+                                histories[1].state.get_backend().outbox.get_end())
+        .has_value();
+  };
+  ASSERT_TRUE(have_common_branch(8));
+  const bool is_related = have_common_branch(7);
+  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(is_related));
+}
+
+TEST(UpgradedSession, takes_a_new_login_after_its_close) {
+  const auto can_log_in_again = [](FormatVersion join_version) {
+    LogicScript script;
+    AttachCommand join = make_join(1, 1);
+    join.token_expiry_unix_s = join_version >= 8 ? 100 : 0;
+    script.state.apply_entry(
+        {.version = join_version, .tick = 1, .clock_epoch = 1, .commands = encode_commands({join})});
+    EXPECT_NE(script.find_session(1), nullptr);
+    script.apply_commands({CloseCommand{1, 1}});
+    script.apply_empty_entries(ticks_per_second);
+    EXPECT_EQ(script.find_session(1), nullptr);
+    join.incarnation_id = create_incarnation_id(script.state.get_tick(), 1);
+    join.account_id = 5;
+    join.token_expiry_unix_s = 200;
+    join.request_tick = script.state.get_tick();
+    script.apply_commands({join});
+    return script.find_session(1) != nullptr;
+  };
+  ASSERT_TRUE(can_log_in_again(8));
+  const bool is_open = can_log_in_again(7);
+  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(is_open));
+}
+
+TEST(FalseReports, logged_session_id_survives_a_parser_of_doubles) {
+  constexpr std::uint64_t session_id = (std::uint64_t{1} << 62U) + 1;
+  const SessionEvent event{.session_id = session_id};
+  ASSERT_EQ(describe_stored_event(event).at("session_id"), std::to_string(session_id));
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(describe_event(event).at("session_id"), std::to_string(session_id)));
+}
+
+/// Returns the timeline's longest freeze of a player who meets fault beside a healthy edge. fault lasts for duration.
+nlohmann::json describe_longest_freeze(void (SimulatedDevice::*fault)(Duration), Duration duration,
+                                       Duration refresh_interval = tick_period) {
+  Scenario scenario = create_street(1, 120);
+  add_player(scenario, 0, 0);
+  SimulatedCluster cluster(
+      scenario, get_tiny_game(),
+      {.state_check_interval = ticks_per_second,
+       .configure_player = [=](std::size_t, PlayerOptions& options) { options.refresh_interval = refresh_interval; }});
+  cluster.advance_time(3s);
+  (cluster.get_player("p1").*fault)(duration);
+  cluster.advance_time(duration + 5s);
+  nlohmann::json longest = {{"freeze", 0.0}, {"cause", "none"}};
+  for (const SessionEvent& event : take_new_events(cluster.get_site("s1").get_node())) {
+    if (event.report.freeze && describe_event(event).at("freeze") > longest.at("freeze")) {
+      longest = describe_event(event);
+    }
+  }
+  return longest;
+}
+
+double measure_reported_freeze_s(Duration outage_duration, Duration refresh_interval = tick_period) {
+  return describe_longest_freeze(&SimulatedDevice::cut_radio, outage_duration, refresh_interval).at("freeze");
+}
+
+TEST(FalseReports, timeline_has_the_length_of_a_freeze_at_30_hz) {
+  ASSERT_NEAR(measure_reported_freeze_s(3s), 3, 0.5);
+  const double freeze_s = measure_reported_freeze_s(3s, 2 * tick_period);
+  ASSERT_GT(freeze_s, 1);
+  EXPECT_KNOWN_FAILURE(EXPECT_NEAR(freeze_s, 3, 0.5));
+}
+
+TEST(FalseReports, timeline_has_the_length_of_a_freeze_of_80_s) {
+  ASSERT_NEAR(measure_reported_freeze_s(40s), 40, 2);
+  const double freeze_s = measure_reported_freeze_s(80s);
+  ASSERT_GT(freeze_s, 40);
+  EXPECT_KNOWN_FAILURE(EXPECT_NEAR(freeze_s, 80, 2));
+}
+
+TEST(FalseReports, timeline_does_not_blame_the_edge_for_a_suspension) {
+  ASSERT_NE(describe_longest_freeze(&SimulatedDevice::suspend, 1s).at("cause"), "edge_failed");
+  const nlohmann::json freeze = describe_longest_freeze(&SimulatedDevice::suspend, 19s);
+  EXPECT_KNOWN_FAILURE(EXPECT_NE(freeze.at("cause"), "edge_failed"));
+}
+
+TEST(FalseReports, end_of_a_long_downlink_outage_is_no_logic_outage) {
+  const auto has_logic_outage = [](Duration outage_duration) {
+    Scenario scenario = create_street(2, 90);
+    add_players(scenario, 10, 0, 0);
+    std::set<OutageReason> reasons;
+    const auto record_reason = [&](const ClientEvent& event) {
+      if (const auto* stop = std::get_if<FramesStopped>(&event)) {
+        reasons.insert(stop->reason);
+      }
+    };
+    SimulatedCluster cluster(
+        scenario, get_tiny_game(),
+        {.state_check_interval = ticks_per_second,
+         .configure_player = [&](std::size_t, PlayerOptions& options) { options.event_observer = record_reason; }});
+    cluster.advance_time(3s);
+    cluster.set_datagram_filter(
+        [](const RadioDatagram& datagram) { return datagram.direction == LinkDirection::uplink; });
+    cluster.advance_time(outage_duration);
+    cluster.set_datagram_filter(nullptr);
+    cluster.advance_time(3s);
+    EXPECT_FALSE(reasons.empty());
+    return reasons.contains(OutageReason::logic_outage);
+  };
+  ASSERT_FALSE(has_logic_outage(20s));
+  const bool is_reported = has_logic_outage(70s);
+  EXPECT_KNOWN_FAILURE(EXPECT_FALSE(is_reported));
+}
+
+}  // namespace
+}  // namespace twinrender
