@@ -17,8 +17,6 @@ constexpr Duration last_start_time = fault_end_time - 1s;
 constexpr Duration disk_copy_interval = 2s;
 /// Until a site's connections are open again and its feed is current.
 constexpr Duration site_recovery_time = 1s;
-/// Including retired ones.
-constexpr std::size_t logic_node_count_max = 14;
 constexpr std::array process_faults{FaultAction::kill, FaultAction::pause, FaultAction::isolate};
 
 }  // namespace
@@ -79,7 +77,8 @@ RandomFaults::RandomFaults(SimulatedCluster& cluster, const SeededRandom& random
   }
   // These need seconds of preparation, so they start early. Their own generator leaves the other seeds' draws alone.
   SeededRandom early_random(SeededRandom(random)(), 1);
-  for (const auto kind : {&RandomFaults::fail_leader_on_slow_disks, &RandomFaults::crash_during_snapshot_copy}) {
+  for (const auto kind : {&RandomFaults::fail_leader_on_slow_disks, &RandomFaults::crash_during_snapshot_copy,
+                          &RandomFaults::crash_beside_membership_change}) {
     if (const Duration time = from_seconds(early_random.draw_uniform(0.5, 5)); early_random.draw_bernoulli(0.2)) {
       cluster_.schedule_at(time, [this, kind] { (this->*kind)(); });
     }

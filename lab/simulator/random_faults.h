@@ -10,7 +10,8 @@ inline constexpr std::size_t random_fault_count_max = 14;
 
 /// Injects overlapping random faults into a cluster that plays generate_random_scenario(), and ends them all by
 /// fault_end_time. It stays within the limits under which the promises hold:
-/// - fewer than half of the voters have lost data and not caught up yet, and none beside a clone or a memory snapshot;
+/// - fewer than half of the voters, or two of four, have lost data and not caught up yet, and none beside a clone or a
+///   memory snapshot;
 /// - with three voters, a return to a memory snapshot is detectable;
 /// - one site with room for all players is healthy;
 /// - a site is healthy while it has a duplicate;
@@ -23,6 +24,9 @@ class RandomFaults {
   [[nodiscard]] bool is_procedure_running() const { return is_procedure_running_; }
 
  private:
+  /// Including retired ones.
+  static constexpr std::size_t logic_node_count_max = 14;
+
   // Each starts one fault, or does nothing if that would exceed a limit.
   void fail_logic_node();
   void partition_logic_nodes();
@@ -53,6 +57,7 @@ class RandomFaults {
   void diverge_replica_without_majority();
   void abandon_command();
   void replace_voters();
+  void crash_beside_membership_change();
   void restore_cold_copy();
   void recover_from_survivors();
   void restore_live_backup();
@@ -69,6 +74,9 @@ class RandomFaults {
   [[nodiscard]] Procedure draw_backup_restore();
   /// Starts the retired node again for some time, with its disk and its old configuration.
   [[nodiscard]] Procedure draw_removed_voter_return(SimulatedLogicNode& node);
+  /// Restarts all logic nodes. Those in old_disks get these files, and start with dead_voter before the others.
+  void restart_behind_old_disks(SimulatedLogicNode& replaced_voter, SimulatedLogicNode& dead_voter,
+                                const std::map<SimulatedLogicNode*, SimulatedDisk::Files>& old_disks);
   struct Rollback;
   [[nodiscard]] std::shared_ptr<Rollback> draw_rollback();
   /// Returns false if the limit or the node's state forbids it.

@@ -106,18 +106,29 @@ class RollbackTest(ProcessFixture):
         self.wait_for_service(players)
 
     def test_a_voter_resumes_after_a_long_inactivity_beside_a_dead_one(self) -> None:
-        self.start_cluster([1, 2, 3, 4])
+        self.start_cluster([1, 2, 3, 4, 5])
         players = self.start_players()
         self.wait_for_service(players)
-        self.kill_processes(4, "b")
+        self.kill_processes(5, "b")
         self.processes[1].send_signal(signal.SIGSTOP)
         time.sleep(LONG_INACTIVITY_S)
         self.processes[1].send_signal(signal.SIGCONT)
         self.wait_for_service(players)
-        self.kill_processes(1, 2, 3)
+        self.kill_processes(1, 2, 3, 4)
         time.sleep(LONG_INACTIVITY_S)
-        self.start_ready_nodes(1, 2, 3)
+        self.start_ready_nodes(1, 2, 3, 4)
         self.wait_for_service(players)
+
+    def test_a_copy_is_recognized_before_its_node_has_written_the_identity_file(self) -> None:
+        self.start_cluster([1, 2, 3, 4])
+        self.kill_processes(4)
+        shutil.rmtree(self.get_data_directory(4))
+        self.start_ready_nodes(4)
+        self.take_cold_copy(4)
+        self.kill_processes(1, 2, 3, 4)
+        self.restore_cold_copy(4)
+        (self.get_data_directory(4) / "node-identity").unlink(missing_ok=True)
+        self.assertRegex(self.run_command("recover", expected_statuses=(2,)), "node 4 at .*is a copy")
 
     def test_a_single_voter_continues_from_a_copy_only_if_the_operator_accepts_that(self) -> None:
         self.start_cluster([1])

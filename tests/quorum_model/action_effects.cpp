@@ -55,6 +55,8 @@ class ActionExecutor {
         return revert_to_snapshot();
       case ActionKind::load_disk:
         return load_old_disk(action.target, argument);
+      case ActionKind::upgrade:
+        return upgrade_cluster();
       case ActionKind::recover:
         return recover_cluster(action.argument);
     }
@@ -238,6 +240,13 @@ class ActionExecutor {
     restart_process();
   }
 
+  void upgrade_cluster() {
+    state_.release = Release::upgraded;
+    for (std::uint8_t index = 0; index < state_.process_count; ++index) {
+      ActionExecutor(settings_, state_, index).restart_process();
+    }
+  }
+
   /// The new incarnation ignores the old one, which goes on without the fenced survivors.
   void recover_cluster(unsigned survivors) {
     state_.recovered_entry = process_.last_entry;
@@ -280,7 +289,7 @@ void discard_obsolete_state(const Settings& settings, State& state) {
 }  // namespace
 
 State create_initial_state(const Settings& settings) {
-  State state{.process_count = static_cast<std::uint8_t>(settings.get_node_count())};
+  State state{.process_count = static_cast<std::uint8_t>(settings.get_node_count()), .release = settings.first_release};
   state.entries[0] = {.leader = get_node_bit(0),
                       .voters = static_cast<NodeSet>(get_node_bit(settings.voter_count) - 1),
                       .is_committed = true};

@@ -24,6 +24,15 @@ class ActionLister {
       add_revert();
       return;
     }
+    if (state_.release == Release::legacy) {
+      add_proposals();
+      add_appends();
+      add_commit_notices();
+      if (process_index_ == 0) {
+        add_action(ActionKind::upgrade);
+      }
+      return;
+    }
     if (process_.role == Role::gate) {
       add_gate_actions();
     } else {
@@ -90,6 +99,7 @@ class ActionLister {
       const Entry& entry = state_.entries[sent];
       const bool is_from_this_node = entry.leader == get_node_bit(process_.node);
       if (entry.term < process_.term || is_from_this_node ||
+          (state_.release == Release::upgraded && state_.is_legacy_entry(sent)) ||
           (state_.are_branches(sent, own_log) && settings_.defect != Defect::append_overwrites_branch)) {
         continue;
       }
@@ -219,9 +229,17 @@ class ActionLister {
     }
   }
 
+  [[nodiscard]] bool is_growth_complete() const {
+    const EntryId change = state_.get_membership_entry(state_.acknowledged_entry);
+    const NodeSet voters = state_.entries[change].voters;
+    const NodeSet holders =
+        select_nodes([&](const Process& other) { return state_.is_prefix(change, other.last_entry); });
+    return std::popcount(voters) == 4 && (holders == voters || settings_.defect == Defect::growth_without_all_voters);
+  }
+
   void add_revert() {
     if (has_snapshots() && process_index_ >= settings_.get_node_count() && can_roll_back() &&
-        count_other_rollbacks() == 0) {
+        count_other_rollbacks() == 0 && (!settings_.reverts_after_growth || is_growth_complete())) {
       add_action(ActionKind::revert);
     }
   }
@@ -256,7 +274,8 @@ class ActionLister {
     return !rules.has_rival_branch(process_, logs) &&
            std::ranges::all_of(rules.get_memberships(process_), [&](NodeSet voters) {
              const int absent_count = std::popcount(static_cast<NodeSet>(voters & ~nodes));
-             return rules.get_quorum_size(voters) - absent_count >= settings_.recovery_overlap;
+             return rules.get_holder_count_min(process_.last_entry, voters) - absent_count >=
+                    settings_.recovery_overlap;
            });
   }
 

@@ -14,8 +14,9 @@ namespace {
 
 constexpr int schedule_step_count = 300;
 constexpr std::array<std::string_view, action_kind_count> action_names{
-    "propose", "propose_and_tear", "append",      "learn_commit", "raise_term",  "campaign", "vote",      "win",
-    "restart", "copy_log",         "fence_terms", "open_gate",    "copy_memory", "revert",   "load_disk", "recover"};
+    "propose",   "propose_and_tear", "append",   "learn_commit", "raise_term", "campaign",    "vote",
+    "win",       "restart",          "copy_log", "fence_terms",  "open_gate",  "copy_memory", "revert",
+    "load_disk", "upgrade",          "recover"};
 
 /// Returns whether live_nodes, without any clone, pass their gates and elect a leader.
 bool can_elect_leader(const Settings& settings, const State& state, NodeSet live_nodes) {
@@ -69,7 +70,8 @@ Violation find_violation(const Settings& settings, const State& state) {
   }
   for (unsigned live_nodes = 0; live_nodes < 1U << settings.get_node_count(); ++live_nodes) {
     if (std::popcount(live_nodes) == settings.get_node_count() - settings.dead_node_count &&
-        state.recovered_entry == absent && !can_elect_leader(settings, state, live_nodes)) {
+        state.recovered_entry == absent && state.release != Release::legacy &&
+        !can_elect_leader(settings, state, live_nodes)) {
       return Violation::deadlock;
     }
   }
@@ -105,9 +107,9 @@ std::uint64_t compute_fingerprint(const Settings& settings, const State& state) 
     node_hashes[node] = hash_node(state, node);
   }
   std::ranges::sort(node_hashes);
-  std::uint64_t hash =
-      absl::HashOf(node_hashes, state.restart_count, state.rollback_count, state.commit_notice_count,
-                   state.acknowledged_entry, state.recovered_entry, state.has_conflicting_acknowledgements);
+  std::uint64_t hash = absl::HashOf(node_hashes, state.restart_count, state.rollback_count, state.commit_notice_count,
+                                    state.acknowledged_entry, state.recovered_entry,
+                                    state.has_conflicting_acknowledgements, state.release);
   for (const Entry& entry : std::span(state.entries).first(state.entry_count)) {
     hash = absl::HashOf(hash, entry.parent, entry.term, entry.is_committed);
   }

@@ -67,6 +67,9 @@ struct Process {
   static constexpr std::uint8_t abstention = 0xfe;
 };
 
+/// Release 0.5.2 commits with a majority of the latest voters. It leads only term 1, and leaving it takes a full stop.
+enum class Release : std::uint8_t { current, legacy, upgraded };
+
 /// processes[N] runs node N. The later ones are clones or memory snapshots.
 struct State {
   std::array<Entry, entry_capacity> entries{};
@@ -83,6 +86,11 @@ struct State {
   /// The log from which a new incarnation continues, with the verdict that it lacks nothing.
   EntryId recovered_entry = absent;
   bool has_conflicting_acknowledgements = false;
+  Release release = Release::current;
+
+  [[nodiscard]] bool is_legacy_entry(EntryId entry) const {
+    return release != Release::current && entries[entry].term == 1;
+  }
 
   /// Requires index <= entries[entry].index.
   [[nodiscard]] EntryId get_ancestor(EntryId entry, int index) const {

@@ -21,6 +21,13 @@ bool ProtocolRules::is_quorum(NodeSet nodes, NodeSet voters) const {
   return count_voters(nodes, voters) >= get_quorum_size(voters);
 }
 
+int ProtocolRules::get_holder_count_min(EntryId log, NodeSet voters) const {
+  if (!state_.is_legacy_entry(log) || defect_ == Defect::legacy_log_with_current_quorum) {
+    return get_quorum_size(voters);
+  }
+  return (std::popcount(voters) + (defect_ == Defect::legacy_log_with_majority ? 2 : 1)) / 2;
+}
+
 std::array<NodeSet, 2> ProtocolRules::get_memberships(const Process& process) const {
   const EntryId change = state_.get_membership_entry(process.last_entry);
   const bool is_settled = state_.is_prefix(change, process.committed_entry) || defect_ == Defect::no_joint_quorum;
@@ -34,8 +41,12 @@ bool ProtocolRules::is_joint_quorum(NodeSet nodes, const Process& process) const
 bool ProtocolRules::can_commit(EntryId entry) const {
   const EntryId change = state_.get_membership_entry(entry);
   const Entry& changed = state_.entries[change];
-  // The old voters have elected the leader of a later term, and a removed voter receives no entries.
+  if (state_.is_legacy_entry(entry)) {
+    return 2 * count_voters(state_.entries[entry].acknowledgers, changed.voters) > std::popcount(changed.voters);
+  }
+  // Release 0.6.0 has this rule, and only with it does a repeated vote lose entries.
   const bool is_inherited_removal =
+      (defect_ == Defect::removal_without_old_quorum || defect_ == Defect::vote_is_repeated_for_another_log) &&
       changed.term < state_.entries[entry].term && (changed.voters & ~state_.entries[changed.parent].voters) == 0;
   const EntryId committed_entry = changed.is_committed || is_inherited_removal ? change : 0;
   return is_joint_quorum(state_.entries[entry].acknowledgers,
@@ -110,9 +121,11 @@ bool ProtocolRules::can_open_gate(const Process& process, NodeSet reply_nodes, N
   const auto has_enough_replies = [&](NodeSet voters) {
     const int voter_count = std::popcount(voters);
     const int quorum_size = get_quorum_size(voters);
-    const int reply_count_min = defect_ == Defect::gate_counts_any_quorum ? quorum_size
-                                : voter_count <= 3                        ? voter_count
-                                                                          : std::max(quorum_size, voter_count - 1);
+    // Beside a silent voter and two old disks, a holder of every commit must remain.
+    const bool can_omit_voter =
+        get_holder_count_min(process.last_entry, voters) > (defect_ == Defect::gate_omits_one_of_four ? 2 : 3);
+    const int reply_count_min =
+        defect_ == Defect::gate_counts_any_quorum ? quorum_size : voter_count - (can_omit_voter ? 1 : 0);
     return count_voters(ready_nodes, voters) > voter_count - quorum_size ||
            count_voters(reply_nodes | get_node_bit(process.node), voters) >= reply_count_min;
   };

@@ -31,6 +31,11 @@ enum class Defect : std::uint8_t {
   recovery_without_fence,
   recovery_takes_longest_branch,
   gate_without_fence,
+  removal_without_old_quorum,
+  gate_omits_one_of_four,
+  legacy_log_with_current_quorum,
+  legacy_log_with_majority,
+  growth_without_all_voters,
 };
 
 /// The logs that a candidate or a recovery knows, by node.
@@ -42,6 +47,8 @@ class ProtocolRules {
 
   [[nodiscard]] int get_quorum_size(NodeSet voters) const;
   [[nodiscard]] bool is_quorum(NodeSet nodes, NodeSet voters) const;
+  /// Returns the fewest of voters that have stored any commit which may follow log.
+  [[nodiscard]] int get_holder_count_min(EntryId log, NodeSet voters) const;
   /// Returns the latest voters of process, and those before an uncommitted change or else the latest again.
   [[nodiscard]] std::array<NodeSet, 2> get_memberships(const Process& process) const;
   [[nodiscard]] bool is_joint_quorum(NodeSet nodes, const Process& process) const;

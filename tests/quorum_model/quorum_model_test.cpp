@@ -64,6 +64,35 @@ constexpr Settings two_old_disks{.voter_count = 6,
 constexpr Settings overlapping_rollbacks = create_long_schedules(4, Faults::overlapping_rollbacks);
 constexpr Settings recovery_without_rollback{.faults = Faults::restarts, .recovery_overlap = 1};
 constexpr Settings recovery_beside_clone{.entry_count_max = 2, .recovery_overlap = 2};
+constexpr Settings recovery_after_removal{
+    .faults = Faults::restarts, .voter_count_min = 3, .entry_count_max = 2, .recovery_overlap = 1};
+constexpr Settings revert_after_growth{.voter_count = 3,
+                                       .faults = Faults::successive_rollbacks,
+                                       .voter_count_min = 4,
+                                       .voter_count_max = 4,
+                                       .reverts_after_growth = true};
+
+constexpr Settings with_voter_count(Settings settings, int voter_count) {
+  settings.voter_count = voter_count;
+  return settings;
+}
+
+constexpr Settings after_legacy_release(Settings settings) {
+  settings.first_release = Release::legacy;
+  return settings;
+}
+
+/// The legacy release may remove one voter.
+constexpr Settings create_legacy_recovery(int voter_count) {
+  return {.voter_count = voter_count,
+          .faults = Faults::restarts,
+          .voter_count_min = voter_count - 1,
+          .entry_count_max = 2,
+          .election_count_max = 0,
+          .recovery_overlap = 1,
+          .first_release = Release::legacy};
+}
+
 constexpr std::uint64_t defect_seed_count = 1'000'000;
 
 std::vector<Search> list_sampled_searches(std::uint64_t seed_count) {
@@ -76,6 +105,10 @@ std::vector<Search> list_sampled_searches(std::uint64_t seed_count) {
       {"successive_rollbacks_of_4", create_long_schedules(4, Faults::successive_rollbacks)},
       {"successive_rollbacks_of_6", create_long_schedules(6, Faults::successive_rollbacks)},
       {"overlapping_rollbacks_of_4", overlapping_rollbacks},
+      {"two_old_disks_of_4", with_voter_count(two_old_disks, 4)},
+      {"two_old_disks_of_4_to_5", with_membership_changes(with_voter_count(two_old_disks, 4), 4, 5)},
+      {"two_old_disks_of_5_after_upgrade", after_legacy_release(with_voter_count(two_old_disks, 5))},
+      {"recovery_of_5_after_upgrade", create_legacy_recovery(5)},
       {"two_old_disks_of_6", two_old_disks},
       {"two_old_disks_of_5_to_7", with_membership_changes(two_old_disks, 5, 7)}};
   for (Search& search : searches) {
@@ -95,7 +128,10 @@ INSTANTIATE_TEST_SUITE_P(Exhaustive, QuorumModel,
                                          Search{"two_clones_of_4", {.rollback_count_max = 2}},
                                          Search{"change_beside_dead_voter", change_beside_dead_voter},
                                          Search{"recovery_without_rollback", recovery_without_rollback},
-                                         Search{"recovery_beside_clone", recovery_beside_clone}),
+                                         Search{"recovery_beside_clone", recovery_beside_clone},
+                                         Search{"recovery_after_removal", recovery_after_removal},
+                                         Search{"recovery_of_4_after_upgrade", create_legacy_recovery(4)},
+                                         Search{"revert_after_growth", revert_after_growth}),
                          testing::PrintToStringParamName());
 
 INSTANTIATE_TEST_SUITE_P(
@@ -145,6 +181,14 @@ INSTANTIATE_TEST_SUITE_P(
                defect_seed_count},
         Search{"no_confirmation", with_defect(overlapping_rollbacks, Defect::no_confirmation), Violation::loss,
                defect_seed_count},
+        Search{"removal_without_old_quorum", with_defect(recovery_after_removal, Defect::removal_without_old_quorum),
+               Violation::loss},
+        Search{"legacy_log_with_current_quorum",
+               with_defect(create_legacy_recovery(5), Defect::legacy_log_with_current_quorum), Violation::loss},
+        Search{"legacy_log_with_majority", with_defect(create_legacy_recovery(4), Defect::legacy_log_with_majority),
+               Violation::loss},
+        Search{"growth_without_all_voters", with_defect(revert_after_growth, Defect::growth_without_all_voters),
+               Violation::loss},
         Search{"recovery_without_fence", with_defect(recovery_without_rollback, Defect::recovery_without_fence),
                Violation::loss},
         Search{"recovery_takes_longest_branch",

@@ -13,7 +13,7 @@ class ScriptedSchedule : public testing::Test {
  protected:
   void add_actions(ActionKind kind, Processes processes, std::uint16_t argument = 0, EntryId target = 0) {
     for (const std::uint8_t process : processes) {
-      schedule_.push_back({kind, process, target, argument});
+      schedule.push_back({kind, process, target, argument});
     }
   }
 
@@ -34,7 +34,7 @@ class ScriptedSchedule : public testing::Test {
 
   Violation run_with_defect(Defect defect) {
     settings.defect = defect;
-    const SearchResult result = run_schedule(settings, schedule_);
+    const SearchResult result = run_schedule(settings, schedule);
     std::cout << result.trace << '\n';
     return result.violation;
   }
@@ -47,9 +47,7 @@ class ScriptedSchedule : public testing::Test {
                     .rollback_count_max = 2,
                     .commit_notice_count_max = 8,
                     .dead_node_count = -1};
-
- private:
-  std::vector<Action> schedule_;
+  std::vector<Action> schedule;
 };
 
 TEST_F(ScriptedSchedule, gate_does_not_trust_a_quorum_with_two_old_disks) {
@@ -80,6 +78,57 @@ TEST_F(ScriptedSchedule, gate_counts_both_memberships_of_an_uncommitted_change) 
   EXPECT_EQ(run_with_defect(Defect::gate_ignores_old_membership), Violation::loss);
 }
 
+TEST_F(ScriptedSchedule, gate_awaits_the_last_of_four_voters) {
+  settings.voter_count = 4;
+  settings.voter_count_max = 5;
+  // The entry keeps the four voters, or adds a fifth.
+  for (const NodeSet voters : {0b01111, 0b11111}) {
+    schedule.clear();
+    add_actions(propose, {0}, voters);
+    add_appends({1, 2, 4}, 1);
+    add_actions(load_disk, {1, 2}, 1, 0);
+    add_gate(1, {2, 3}, 1);
+    add_gate(2, {1, 3}, 2);
+    add_election(1, {2, 3}, 0);
+    add_appends({2, 3}, 2);
+    EXPECT_EQ(run_with_defect(Defect::none), Violation::none);
+    EXPECT_EQ(run_with_defect(Defect::gate_omits_one_of_four), Violation::loss);
+  }
+}
+
+/// The removed voter 3 elects the leader that commits its removal, and later helps an old disk through the gate.
+TEST_F(ScriptedSchedule, removal_is_stored_by_a_quorum_of_the_old_voters) {
+  settings.voter_count = 4;
+  settings.voter_count_min = 3;
+  add_actions(propose, {0}, 0b0111);
+  add_appends({1}, 1);
+  add_election(0, {1, 3}, 0);
+  add_appends({1}, 2);
+  add_actions(load_disk, {1}, 1, 0);
+  add_gate(1, {2, 3}, 2);
+  add_election(1, {2, 3}, 1);
+  add_appends({2, 3}, 3);
+  EXPECT_EQ(run_with_defect(Defect::none), Violation::none);
+  EXPECT_EQ(run_with_defect(Defect::removal_without_old_quorum), Violation::loss);
+}
+
+TEST_F(ScriptedSchedule, gate_awaits_the_last_of_five_voters_after_an_upgrade) {
+  settings.voter_count = 5;
+  settings.first_release = Release::legacy;
+  add_actions(propose, {0}, 0b11111);
+  add_appends({1, 2}, 1);
+  add_actions(upgrade, {0});
+  add_actions(load_disk, {1, 2}, 1, 0);
+  add_gate(1, {2, 3, 4}, 1);
+  add_gate(2, {1, 3, 4}, 2);
+  add_gate(3, {1, 2, 4}, 3);
+  add_gate(4, {1, 2, 3}, 4);
+  add_election(1, {2, 3, 4}, 0);
+  add_appends({2, 3, 4}, 2);
+  EXPECT_EQ(run_with_defect(Defect::none), Violation::none);
+  EXPECT_EQ(run_with_defect(Defect::legacy_log_with_current_quorum), Violation::loss);
+}
+
 /// Two voters forget their votes in a term that no gate can know, while a further request is delayed.
 TEST_F(ScriptedSchedule, pre_vote_bounds_the_term_of_a_forgotten_vote) {
   add_actions(campaign, {1, 1, 1});
@@ -108,10 +157,11 @@ TEST_F(ScriptedSchedule, voter_does_not_repeat_its_vote_for_another_log) {
   add_appends({1, 2}, 3);
   add_appends({3, 4}, 4);
   EXPECT_EQ(run_with_defect(Defect::none), Violation::none);
+  EXPECT_EQ(run_with_defect(Defect::removal_without_old_quorum), Violation::none);
   EXPECT_EQ(run_with_defect(Defect::vote_is_repeated_for_another_log), Violation::loss);
 }
 
-/// The guarantee excludes a memory snapshot from a time with three voters.
+/// The guarantee of four voters begins once all have stored the promotion. See revert_after_growth.
 TEST_F(ScriptedSchedule, clone_from_three_voters_and_a_lagging_voter_fork_four_voters) {
   settings = {.voter_count = 3, .voter_count_max = 4};
   add_actions(copy_memory, {0});

@@ -38,6 +38,9 @@ struct Settings {
   int recovery_overlap = 0;
   /// Progress must be possible without any set of this many nodes. If negative, progress is not checked.
   int dead_node_count = 0;
+  Release first_release = Release::current;
+  /// A return to a memory snapshot awaits the end of a `member add` that leaves four voters.
+  bool reverts_after_growth = false;
 
   [[nodiscard]] int get_node_count() const { return voter_count_max > 0 ? voter_count_max : voter_count; }
 };
@@ -58,6 +61,7 @@ enum class ActionKind : std::uint8_t {
   copy_memory,  ///< Starts a clone or takes a snapshot.
   revert,       ///< process is the snapshot.
   load_disk,    ///< target and argument: the last entry and the term on the old disk.
+  upgrade,      ///< Restarts all processes.
   recover,      ///< process has the best log. argument: the surviving processes as bits.
 };
 

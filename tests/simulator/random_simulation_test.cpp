@@ -64,7 +64,8 @@ TEST(RandomSimulation, reaches_every_rare_event) {
   missing_events.insert({"duplicate voters", "removed voters returned", "edges restarted in restores"});
   missing_events.insert({"clones", "undetectable rollbacks of leaders", "undetectable rollbacks of followers",
                          "rollbacks beside membership changes"});
-  missing_events.insert("recoveries from survivors");
+  missing_events.insert({"recoveries from survivors", "recovery verdicts checked", "crashes beside membership changes",
+                         "old disks beside membership changes"});
   for (std::uint64_t seed = 1; seed <= 100 && !missing_events.empty(); ++seed) {
     for (const auto& [name, count] : run_random_simulation({.seed = seed}).event_counts) {
       missing_events.erase(name);

@@ -26,6 +26,8 @@ LogStore::LogStore(Disk& disk) : disk_(disk) {
   }
   if (std::optional<IncarnationFile> incarnation = read_incarnation_file(disk_)) {
     incarnation_ = std::move(*incarnation);
+    // A node that has just joined has no identity file yet.
+    is_copy_ = std::ranges::count(names, incarnation_file_name) > 0 && disk_.is_copied_file(incarnation_file_name);
   } else {
     damaged_files_.emplace_back(incarnation_file_name);
   }
@@ -60,7 +62,7 @@ void LogStore::load_identity_file() {
   if (const std::optional<IdentityFile> file = decode_identity_file(disk_.read_file(identity_file_name))) {
     load_identity(identity_file_name, file->identity);
     identity_file_segment_number_ = file->segment_number;
-    is_copy_ = disk_.is_copied_file(identity_file_name);
+    is_copy_ = is_copy_ || disk_.is_copied_file(identity_file_name);
   } else {
     damaged_files_.emplace_back(identity_file_name);
   }
@@ -201,8 +203,9 @@ void LogStore::set_identity(const NodeIdentity& identity) {
 void LogStore::put_incarnation(IncarnationFile incarnation) {
   incarnation_ = std::move(incarnation);
   incarnation_.defect = defect_;
-  incarnation_sequence_ =
-      submit_operation(DiskQueue::log, ReplaceFile{incarnation_file_name, encode_incarnation_file(incarnation_)});
+  incarnation_sequence_ = submit_operation(DiskQueue::log, ReplaceFile{.name = incarnation_file_name,
+                                                                       .data = encode_incarnation_file(incarnation_),
+                                                                       .has_origin_stamp = true});
 }
 
 bool LogStore::try_persist_defect() {
