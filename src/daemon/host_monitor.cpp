@@ -47,6 +47,7 @@ HostSample HostMonitor::take_sample() const {
   HostSample sample{
       .cpu_time = read_cpu_time(),
       .gateway_time = gateway_ != nullptr ? gateway_->get_relay_time() : Duration{},
+      .gateway_other_time = gateway_ != nullptr ? gateway_->get_other_time() : Duration{},
       .handshake_time = workers.front().get_handshake_time(),
       .overflow_byte_count = gateway_counters.overflow_byte_count,
       .queued_byte_count = gateway_counters.queued_byte_count,

@@ -31,6 +31,9 @@ class HostMonitor final : public EdgeHost {
   [[nodiscard]] std::unique_ptr<RendererExecutor> start_renderer(std::unique_ptr<RendererDriver> driver) override {
     return renderer_threads_.start_thread(std::move(driver));
   }
+  [[nodiscard]] bool is_gateway_path(const Address& source) const override {
+    return gateway_ != nullptr && gateway_->has_path(source);
+  }
   void wake_worker(std::size_t worker_index) override { (*workers_)[worker_index].wake_up(); }
 
  private:

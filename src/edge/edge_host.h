@@ -2,6 +2,7 @@
 
 #include "edge/renderers/renderer_driver.h"
 #include "edge/work_totals.h"
+#include "protocol/address.h"
 #include "protocol/errors.h"
 
 namespace twinrender {
@@ -21,6 +22,8 @@ class EdgeHost {
   [[nodiscard]] virtual std::uint64_t measure_send_queue(std::size_t /*worker_index*/) { return 0; }
   /// Runs on worker 0's thread.
   [[nodiscard]] virtual HostMemory get_memory() const { return {}; }
+  /// Returns whether the gateway relays a browser from source. Runs on worker 0's thread.
+  [[nodiscard]] virtual bool is_gateway_path(const Address& /*source*/) const { return false; }
   /// Attaches driver to its slot, and runs its steps outside the workers until the last. Throws std::system_error if
   /// resources are lacking. Runs on worker 0's thread, and never for a game with inline renderers.
   [[nodiscard]] virtual std::unique_ptr<RendererExecutor> start_renderer(std::unique_ptr<RendererDriver> /*driver*/) {

@@ -46,6 +46,7 @@ class EdgeNode {
   void set_host(EdgeHost& host) {
     host_ = &host;
     workers_.set_host(host);
+    site_admission_.set_host(host);
     load_sampler_.set_baseline(host.take_sample());
   }
   [[nodiscard]] const SiteAdmission& get_admission() const { return site_admission_; }

@@ -13,7 +13,7 @@ inline constexpr std::string_view hidden_state_defect = "hidden_state";
 
 /// How long an instance outlives its client's last datagram.
 struct LeaseDurations {
-  /// Covers a radio outage of a few seconds. It does not apply while an OverflowClaim is active.
+  /// Covers a radio outage of a few seconds. See EvictionCredits for an earlier end.
   Duration displayed = 6s;
   /// Short, since the StreamRelease of an instance that is not displayed may be lost.
   Duration reserved = 1s;

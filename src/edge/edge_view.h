@@ -44,7 +44,6 @@ struct EdgeView {
   std::uint8_t pressure = 0;
   /// The optional frames per instance and tick that the cores, the device and the link have room for, up to 2.
   float spare_frame_ratio = 0;
-  bool is_headroom_claimed = false;  ///< See OverflowClaim.
   /// The reason why sessions are asked to leave. It is false during a drain.
   bool is_slow = false;
   std::uint16_t lateness_ms = 0;       ///< See SiteStatus.

@@ -106,7 +106,7 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Rout
     }
     bool is_overflow_join = false;
     if (request->overflow && is_cookie_valid(now, source, token.session_id, request->overflow->cookie)) {
-      handler_.handle_overflow(now, request->overflow->kind);
+      handler_.handle_overflow(now, token.session_id, source, request->overflow->kind);
       is_overflow_join = request->overflow->kind == AttemptKind::join;
     }
     if (request->rollback_missed_count) {
@@ -123,7 +123,7 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Rout
         admission->site_id.clear();
       }
     }
-    reply.status = handler_.get_site_status(now, is_overflow_join);
+    reply.status = handler_.get_site_status(now, is_overflow_join, source);
     reply.status.history_id = history_id_;
     if (is_overflow_join && !request->attach && reply.status.join_spare_count == 0) {
       refused_joins_.add_refusal(now, token.session_id);

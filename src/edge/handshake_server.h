@@ -18,9 +18,10 @@ class AdmissionHandler {
   virtual ~AdmissionHandler() = default;
 
   /// The caller sets the cookie. is_overflow_join is true if the request has a valid OverflowClaim of a join.
-  [[nodiscard]] virtual SiteStatus get_site_status(TimePoint now, bool is_overflow_join) const = 0;
+  [[nodiscard]] virtual SiteStatus get_site_status(TimePoint now, bool is_overflow_join,
+                                                   const Address& address) const = 0;
   /// See OverflowClaim. The client has proved its address.
-  virtual void handle_overflow(TimePoint now, AttemptKind kind) = 0;
+  virtual void handle_overflow(TimePoint now, SessionId session_id, const Address& address, AttemptKind kind) = 0;
   /// The client has proved that it holds credentials and receives at address.
   virtual std::variant<Admission, Refusal> decide_attach(TimePoint now, const SessionCredentials& credentials,
                                                          const Address& address, AttachRequest request,

@@ -39,6 +39,7 @@ struct InstanceRecord {
   TimePoint admission_time;          ///< Starts the first lease.
   std::unique_ptr<const Eyes> eyes;  ///< Null for a mono session.
   bool is_recovery = false;
+  bool is_relayed = false;  ///< Its client is a browser, whose datagrams pass the gateway.
 
   std::atomic<InstanceState> state = InstanceState::reserved;
   std::atomic<StreamRole> role = StreamRole::replacement;
@@ -50,6 +51,8 @@ struct InstanceRecord {
   std::atomic<std::uint8_t> loss_percent = 0;  ///< See StreamUpdate.
   /// Its client still sends updates, but has decoded no new frame for a while.
   std::atomic<bool> is_stalled = false;
+  /// Its client has sent nothing for LeaseDurations::reserved.
+  std::atomic<bool> is_silent = false;
   /// Set before the instance ends, if its client has closed the session.
   std::atomic<bool> should_close_session = false;
   /// Publishes final_inputs, which the worker writes at most once.

@@ -211,6 +211,23 @@ void InstanceTable::drop_newest_twin() {
   }
 }
 
+bool InstanceTable::try_end_silent_instance() {
+  const auto entry = std::ranges::find_if(
+      entries_, [](const auto& other) { return other.second.record->is_silent && !other.second.record->has_ended(); });
+  if (entry != entries_.end()) {
+    entry->second.record->mark_ended();
+  }
+  return entry != entries_.end();
+}
+
+std::size_t InstanceTable::count_relayed_instances() const {
+  std::size_t count = 0;
+  for (const auto& [key, entry] : entries_) {
+    count += entry.reservation && entry.record->is_relayed ? entry.record->get_view_count() : 0;
+  }
+  return count;
+}
+
 void InstanceTable::end_trials(bool have_passed) {
   for (auto entry = entries_.begin(); entry != entries_.end();) {
     InstanceRecord& record = *entry->second.record;
@@ -241,11 +258,12 @@ void InstanceTable::request_departures(std::size_t count) {
   }
 }
 
-void InstanceTable::set_departure_count(std::size_t count, std::vector<std::size_t> worker_counts) {
+void InstanceTable::set_departure_count(std::size_t count, std::vector<std::size_t> worker_counts,
+                                        std::size_t relayed_count) {
   count -= std::min(count, std::reduce(worker_counts.begin(), worker_counts.end()));
   std::vector<const Entry*> candidates;
   for (const auto& [key, entry] : entries_) {
-    if (entry.reservation && count + worker_counts[entry.reservation->get_worker_index()] > 0 &&
+    if (entry.reservation && count + relayed_count + worker_counts[entry.reservation->get_worker_index()] > 0 &&
         entry.record->is_displayed()) {
       candidates.push_back(&entry);
     } else {
@@ -255,7 +273,8 @@ void InstanceTable::set_departure_count(std::size_t count, std::vector<std::size
   std::ranges::stable_sort(candidates, {}, &Entry::admission_time);
   for (const Entry* entry : candidates) {
     std::size_t& worker_departure_count = worker_counts[entry->record->identity.worker_index];
-    std::size_t& remaining_count = worker_departure_count > 0 ? worker_departure_count : count;
+    std::size_t& site_count = entry->record->is_relayed && relayed_count > 0 ? relayed_count : count;
+    std::size_t& remaining_count = worker_departure_count > 0 ? worker_departure_count : site_count;
     store_if_changed(entry->record->should_leave, remaining_count > 0);
     remaining_count -= std::min<std::size_t>(remaining_count, entry->record->get_view_count());
   }

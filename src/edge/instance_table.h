@@ -50,6 +50,8 @@ class InstanceTable {
   /// If the state ends a pause of the feed, it repeats the pending attaches at once, since a failover has lost them.
   void handle_new_state(TimePoint now, const EdgeView& view);
   void drop_newest_twin();
+  /// Returns false if no instance has InstanceRecord::is_silent.
+  bool try_end_silent_instance();
   /// Lets the instances on trial send frames, or ends them.
   void end_trials(bool have_passed);
   void end_instances_of_key(std::uint32_t token_key_id);
@@ -57,8 +59,9 @@ class InstanceTable {
   /// Asks up to count more clients to hand over.
   void request_departures(std::size_t count);
   /// Asks the count oldest displayed instances to hand over, and withdraws the request from all others. An overloaded
-  /// worker prefers those, so their handovers do not freeze. It first chooses worker_counts[i] instances of worker i.
-  void set_departure_count(std::size_t count, std::vector<std::size_t> worker_counts);
+  /// worker prefers those, so their handovers do not freeze. It first chooses worker_counts[i] instances of worker i,
+  /// and relayed_count of browsers.
+  void set_departure_count(std::size_t count, std::vector<std::size_t> worker_counts, std::size_t relayed_count);
   /// Sets StreamStatus::should_evacuate for up to count more displayed instances.
   void request_evacuations(std::size_t count);
   void cancel_evacuations();
@@ -69,6 +72,8 @@ class InstanceTable {
 
   /// Counts a stereo instance twice, as do the counts that set_departure_count() and limit_frame_rates() take.
   [[nodiscard]] std::size_t get_size() const { return reservation_pool_.get_reservation_count(); }
+  /// Returns the part of get_size() that has InstanceRecord::is_relayed.
+  [[nodiscard]] std::size_t count_relayed_instances() const;
   [[nodiscard]] TimePoint get_state_time() const { return state_time_; }
   [[nodiscard]] ReservationPool& get_reservation_pool() { return reservation_pool_; }
   [[nodiscard]] InstanceCounts count_by_role() const;

@@ -261,9 +261,11 @@ StreamStatus RenderInstance::create_status(TimePoint now) {
 }
 
 bool RenderInstance::check_end(TimePoint now) {
-  const Duration lease = record_->is_displayed() && !context_.view->is_headroom_claimed
-                             ? context_.lease_durations.displayed
-                             : context_.lease_durations.reserved;
+  const Duration lease =
+      record_->is_displayed() ? context_.lease_durations.displayed : context_.lease_durations.reserved;
+  if (const bool is_silent = now - receive_time_ > context_.lease_durations.reserved; is_silent != record_->is_silent) {
+    record_->is_silent = is_silent;
+  }
   if (now - receive_time_ > lease) {
     record_->mark_ended();
   }

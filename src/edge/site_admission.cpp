@@ -29,31 +29,41 @@ SiteAdmission::SiteAdmission(const Site& site)
       estimator_(site.settings, site.profile),
       controller_(site.settings, site.profile, estimator_, site.table.get_reservation_pool()),
       policy_(site.table.get_reservation_pool(), {},
-              site.profile.has_stereo && site.settings.max_sessions >= eye_count ? eye_count : 1) {
+              site.profile.has_stereo && site.settings.max_sessions >= eye_count ? eye_count : 1),
+      relayed_policy_(policy_) {
   CapacityEstimate capacity = estimator_.get_estimate();
   capacity.placeable_instance_count_max = static_cast<std::uint32_t>(controller_.update_worker_capacities());
   policy_.set_capacity(capacity);
+  relayed_policy_.set_capacity(capacity);
 }
 
-void SiteAdmission::handle_overflow(TimePoint now, AttemptKind kind) {
+void SiteAdmission::handle_overflow(TimePoint now, SessionId session_id, const Address& address, AttemptKind kind) {
   // A claimant who has room needs nothing from the other players.
+  if ((is_relayed(address) ? relayed_policy_ : policy_).get_spare_count(now, kind, 0, true) > 0) {
+    return;
+  }
+  relayed_policy_.claim_headroom(now, kind);
   if (policy_.get_spare_count(now, kind, 0, true) > 0) {
     return;
   }
   policy_.claim_headroom(now, kind);
+  if (policy_.is_headroom_claimed(now)) {
+    eviction_credits_.record_claim(now, session_id);
+  }
   controller_.request_trial(now, kind);
   egress_.request_probe(now, kind);
 }
 
-SiteStatus SiteAdmission::get_site_status(TimePoint now, bool is_overflow_join) const {
+SiteStatus SiteAdmission::get_site_status(TimePoint now, bool is_overflow_join, const Address& address) const {
+  const AdmissionPolicy& policy = is_relayed(address) ? relayed_policy_ : policy_;
   const std::string_view codec_name =
       site_.settings.codec_name.empty() ? site_.profile.default_codec_name : site_.settings.codec_name;
   SiteStatus status{.clock = site_.feed.get_clock().read(now),
                     .state_tick = site_.view.get_state_tick(),
                     .feed_delay = site_.view.feed_delay,
                     .unavailability = get_unavailability(now, AttemptKind::recovery),
-                    .join_spare_count = policy_.get_spare_count(now, AttemptKind::join, 0, is_overflow_join),
-                    .recovery_spare_count = policy_.get_spare_count(now, AttemptKind::recovery),
+                    .join_spare_count = policy.get_spare_count(now, AttemptKind::join, 0, is_overflow_join),
+                    .recovery_spare_count = policy.get_spare_count(now, AttemptKind::recovery),
                     .handover_unavailability = get_unavailability(now, AttemptKind::handover),
                     .stalls = site_.view.stalls,
                     .stream_format = {site_.profile.frame_format, compute_codec_id(codec_name)},
@@ -79,9 +89,10 @@ std::variant<Admission, Refusal> SiteAdmission::decide_attach(TimePoint now, con
   const InstanceRecord* record = site_.table.find(session_id, request.epoch);
   if (record == nullptr || record->incarnation_id != request.incarnation_id) {
     const std::optional<Refusal> refusal = find_refusal(now, session_id, request);
+    AdmissionPolicy& policy = is_relayed(address) ? relayed_policy_ : policy_;
     std::optional<Reservation> reservation = refusal ? std::nullopt
-                                                     : policy_.try_reserve(now, request.kind, request.source_pressure,
-                                                                           is_overflow_join, count_views(request.eyes));
+                                                     : policy.try_reserve(now, request.kind, request.source_pressure,
+                                                                          is_overflow_join, count_views(request.eyes));
     if (!reservation) {
       ++refused_count_;
       if (!refusal && request.kind == AttemptKind::handover) {
@@ -193,6 +204,7 @@ const InstanceRecord* SiteAdmission::start_instance(TimePoint now, const Session
   record->session_key = credentials.session_key;
   record->token_key_id = credentials.token.key_id;
   record->address = address;
+  record->is_relayed = is_relayed(address);
   record->admission_time = now;
   record->eyes = request.eyes ? std::make_unique<Eyes>(*request.eyes) : nullptr;
   record->is_on_trial = is_trial_running_;
@@ -224,6 +236,8 @@ void SiteAdmission::excuse_feed_outage(TimePoint now, LoadSample& sample) {
 void SiteAdmission::update_capacity(TimePoint now, LoadSample& sample) {
   sample.has_arrival_burst = recent_arrival_count_ > arrival_burst_share * static_cast<double>(site_.table.get_size());
   recent_arrival_count_ /= 1 + to_seconds(sample.interval) / to_seconds(arrival_time_constant);
+  const std::size_t relayed_count = site_.table.count_relayed_instances();
+  estimator_.set_instance_counts(relayed_count, site_.table.get_size() - relayed_count);
   if (site_.lag_monitor.can_render(now)) {
     controller_.measure_capacity(now, sample);
     has_estimator_sample_ = true;
@@ -236,11 +250,17 @@ void SiteAdmission::update_capacity(TimePoint now, LoadSample& sample) {
   if (std::exchange(is_trial_running_, state == TrialState::running) && !is_trial_running_) {
     site_.table.end_trials(state == TrialState::passed);
   }
-  CapacityEstimate capacity = estimator_.get_estimate();
-  capacity.placeable_instance_count_max = static_cast<std::uint32_t>(controller_.update_worker_capacities());
-  capacity.is_saturated |= controller_.get_edge_margin().is_overloaded();
-  reserve_link_slack(capacity);
+  const auto placeable_count = static_cast<std::uint32_t>(controller_.update_worker_capacities());
+  const auto estimate_capacity = [&](bool is_for_browsers) {
+    CapacityEstimate estimate = estimator_.get_estimate(is_for_browsers);
+    estimate.placeable_instance_count_max = placeable_count;
+    estimate.is_saturated |= controller_.get_edge_margin().is_overloaded();
+    reserve_link_slack(estimate);
+    return estimate;
+  };
+  const CapacityEstimate capacity = estimate_capacity(false);
   policy_.set_capacity(capacity);
+  relayed_policy_.set_capacity(estimate_capacity(true));
   // The speed of a shaped link shows only once the admitted sessions exceed it.
   controller_.regulate_load(
       now, sample,
@@ -259,7 +279,8 @@ void SiteAdmission::regulate_load(TimePoint now, LoadSample sample) {
   const bool was_link_limited = egress_.get_controller().is_limited();
   egress_.record_sample(now, sample, table.compute_median_loss_share(), limited_instance_count_ > 0);
   // Frame rates follow a probe of the link without delay.
-  if (was_link_limited && !egress_.get_controller().is_holding() && estimator_.get_estimate().limit_name == "egress") {
+  if (was_link_limited && !egress_.get_controller().is_holding() &&
+      estimator_.get_estimate(false).limit_name == "egress") {
     controller_.discard_capacity_history();
   }
   excuse_feed_outage(now, sample);
@@ -269,6 +290,7 @@ void SiteAdmission::regulate_load(TimePoint now, LoadSample sample) {
   rating_.record_sample(
       now, sample,
       stall_monitor_.is_stalling(now) || controller_.get_supply().get_measurement_time() > now - sample.interval);
+  evict_silent_instances(now);
   evacuate_sessions(now);
   limit_frame_rates();
   if (policy_.get_excess_count() > 0) {
@@ -279,6 +301,15 @@ void SiteAdmission::regulate_load(TimePoint now, LoadSample sample) {
         take_due_count(departure_credit_, *drain_rate_ * to_seconds(sample.interval), table.get_size()));
   } else {
     shed_sessions();
+  }
+}
+
+void SiteAdmission::evict_silent_instances(TimePoint now) {
+  if (!policy_.is_headroom_claimed(now)) {
+    eviction_credits_.discard_credits();
+  }
+  while (eviction_credits_.has_credit() && site_.table.try_end_silent_instance()) {
+    eviction_credits_.spend_credit(now);
   }
 }
 
@@ -293,8 +324,11 @@ void SiteAdmission::limit_frame_rates() {
 
 void SiteAdmission::shed_sessions() {
   const std::size_t link_count = site_.settings.is_admission_enabled ? count_link_departures() : 0;
+  // Only browsers relieve the gateway.
+  const std::size_t relayed_count =
+      relayed_policy_.get_excess_count() - std::min(relayed_policy_.get_excess_count(), policy_.get_excess_count());
   site_.table.set_departure_count(std::max(controller_.get_edge_margin().get_departure_count(), link_count),
-                                  controller_.get_worker_departure_counts());
+                                  controller_.get_worker_departure_counts(), relayed_count);
 }
 
 void SiteAdmission::reserve_link_slack(CapacityEstimate& capacity) const {
@@ -346,7 +380,6 @@ void SiteAdmission::fill_view(TimePoint now, EdgeView& view) const {
                                   std::min(optional_work_percent_max / (100 * site_.settings.utilization_max), 1.0);
   view.spare_frame_ratio = static_cast<float>(
       std::clamp(affordable_count / std::max(static_cast<double>(site_.table.get_size()), 1.0) - 1, 0.0, 2.0));
-  view.is_headroom_claimed = policy_.is_headroom_claimed(now);
   view.is_slow = !drain_rate_ && rating_.get_slow_cause();
   view.lateness_ms = get_lateness_ms();
   view.stall_sum_ms = site_.settings.is_admission_enabled ? rating_.get_stall_sum_ms() : 0;
@@ -360,8 +393,9 @@ void SiteAdmission::fill_view(TimePoint now, EdgeView& view) const {
 void SiteAdmission::fill_statistics(EdgeStatistics& statistics) const {
   statistics.is_draining = drain_rate_.has_value();
   statistics.are_migrations_paused = are_migrations_paused_;
-  statistics.capacity = policy_.get_limit(AdmissionPriority::recovery);
-  statistics.capacity_limit = policy_.is_limited_by_placement() ? "workers" : estimator_.get_estimate().limit_name;
+  statistics.capacity = relayed_policy_.get_limit(AdmissionPriority::recovery);
+  statistics.capacity_limit =
+      relayed_policy_.is_limited_by_placement() ? "workers" : estimator_.get_estimate().limit_name;
   statistics.capacity_limit = is_trial_running_ ? "cpu" : statistics.capacity_limit;
   statistics.limited_instance_count = static_cast<std::uint32_t>(limited_instance_count_);
   if (const std::optional<SlowCause> cause = rating_.get_slow_cause()) {

@@ -3,6 +3,7 @@
 #include "edge/admission/admission_policy.h"
 #include "edge/admission/cpu_controller.h"
 #include "edge/admission/egress_budget.h"
+#include "edge/admission/eviction_credits.h"
 #include "edge/admission/server_rating.h"
 #include "edge/feed_lag_monitor.h"
 #include "edge/handshake_server.h"
@@ -33,8 +34,11 @@ class SiteAdmission final : public AdmissionHandler {
 
   explicit SiteAdmission(const Site& site);
 
-  [[nodiscard]] SiteStatus get_site_status(TimePoint now, bool is_overflow_join) const override;
-  void handle_overflow(TimePoint now, AttemptKind kind) override;
+  /// host outlives this object.
+  void set_host(const EdgeHost& host) { host_ = &host; }
+
+  [[nodiscard]] SiteStatus get_site_status(TimePoint now, bool is_overflow_join, const Address& address) const override;
+  void handle_overflow(TimePoint now, SessionId session_id, const Address& address, AttemptKind kind) override;
   std::variant<Admission, Refusal> decide_attach(TimePoint now, const SessionCredentials& credentials,
                                                  const Address& address, AttachRequest request,
                                                  bool is_overflow_join) override;
@@ -59,6 +63,9 @@ class SiteAdmission final : public AdmissionHandler {
   }
 
  private:
+  [[nodiscard]] bool is_relayed(const Address& address) const {
+    return host_ != nullptr && host_->is_gateway_path(address);
+  }
   [[nodiscard]] std::optional<AttemptReason> get_unavailability(TimePoint now, AttemptKind kind,
                                                                 bool is_last_resort = false) const;
   [[nodiscard]] std::uint16_t get_lateness_ms() const;
@@ -77,13 +84,19 @@ class SiteAdmission final : public AdmissionHandler {
   [[nodiscard]] std::size_t count_link_departures() const;
   void limit_frame_rates();
   void shed_sessions();
+  /// Frees capacity for the players who have claimed the headroom.
+  void evict_silent_instances(TimePoint now);
   void evacuate_sessions(TimePoint now);
 
   Site site_;
+  const EdgeHost* host_ = nullptr;
   CapacityEstimator estimator_;
   bool has_estimator_sample_ = false;
   CpuController controller_;
   AdmissionPolicy policy_;
+  /// For browsers, which the gateway's capacity limits too.
+  AdmissionPolicy relayed_policy_;
+  EvictionCredits eviction_credits_;
   ServerRating rating_;
   StallMonitor stall_monitor_;
   bool is_trial_running_ = false;  ///< As of the capacity of policy_. See CpuSupply.

@@ -60,8 +60,9 @@ inline WorkTotals sum_work(const std::vector<WorkTotals>& worker_work) {
 /// See EdgeHost.
 struct HostSample {
   // Totals since the start, or during an interval.
-  Duration cpu_time{};      ///< Of the whole process.
-  Duration gateway_time{};  ///< The part that one thread takes to relay the browsers' datagrams.
+  Duration cpu_time{};            ///< Of the whole process.
+  Duration gateway_time{};        ///< The part that one thread takes to relay the browsers' datagrams.
+  Duration gateway_other_time{};  ///< The rest of that thread's time, for handshakes and floods.
   Duration handshake_time{};
   std::uint64_t receive_drop_count = 0;
   /// The part of WorkTotals::sent_byte_count that did not fit the kernel's queues, as far as the kernel reports it.

@@ -68,19 +68,28 @@ class Poller {
   std::array<epoll_event, 64> events_{};
 };
 
+/// By port, whether a LoopbackPath has it.
+using PathPorts = std::array<std::atomic<bool>, std::numeric_limits<std::uint16_t>::max() + 1>;
+
 /// Only this machine can reach it.
 struct LoopbackPath final : EdgePath {
-  /// socket_poller outlives this object.
-  LoopbackPath(const Poller& socket_poller, const Address& browser_address, const Address& edge_address)
+  /// socket_poller and ports outlive this object.
+  LoopbackPath(const Poller& socket_poller, PathPorts& ports, const Address& browser_address,
+               const Address& edge_address)
       : poller(socket_poller),
         browser(browser_address),
         edge(edge_address),
-        socket(get_loopback_address(edge), {false}) {
+        socket(get_loopback_address(edge), {false}),
+        is_open(ports.at(socket.get_local_address().port)) {
     poller.add_descriptor(socket.get_descriptor(), this);
+    is_open = true;
   }
   LoopbackPath(const LoopbackPath&) = delete;
   LoopbackPath& operator=(const LoopbackPath&) = delete;
-  ~LoopbackPath() override { poller.remove_descriptor(socket.get_descriptor()); }
+  ~LoopbackPath() override {
+    is_open = false;
+    poller.remove_descriptor(socket.get_descriptor());
+  }
 
   void send_to_edge(ByteView datagram) override {
     socket.send_datagram(edge, datagram);
@@ -91,13 +100,15 @@ struct LoopbackPath final : EdgePath {
   Address browser;
   Address edge;
   UdpSocket socket;
+  std::atomic<bool>& is_open;
 };
 
 }  // namespace
 
 class GatewayThread::Implementation final : private GatewayNetwork {
-  /// First, so that it outlives the paths of gateway.
+  /// These two are first, so that they outlive the paths of gateway.
   Poller poller_;
+  PathPorts path_ports_{};
 
  public:
   Implementation(std::unique_ptr<UdpSocket> socket, std::size_t connection_count_max, std::vector<TokenKey> keys,
@@ -119,6 +130,10 @@ class GatewayThread::Implementation final : private GatewayNetwork {
   RelayTimeMeter relay_time;
 
   [[nodiscard]] UdpCounters get_socket_counters() const { return socket_->get_counters(); }
+
+  [[nodiscard]] bool has_path(const Address& source) const {
+    return path_ports_.at(source.port) && source.ip == get_loopback_address(edge_address_).ip;
+  }
 
   void set_realtime_priority(int priority) {
     const sched_param parameters{.sched_priority = priority};
@@ -196,7 +211,7 @@ class GatewayThread::Implementation final : private GatewayNetwork {
 
   std::unique_ptr<EdgePath> open_path(const Address& browser) override {
     try {
-      return std::make_unique<LoopbackPath>(poller_, browser, edge_address_);
+      return std::make_unique<LoopbackPath>(poller_, path_ports_, browser, edge_address_);
     } catch (const std::system_error&) {
       return nullptr;
     }
@@ -227,6 +242,14 @@ void GatewayThread::set_realtime_priority(int priority) {
 
 Duration GatewayThread::get_relay_time() const {
   return implementation_->relay_time.get_relay_time();
+}
+
+Duration GatewayThread::get_other_time() const {
+  return implementation_->relay_time.get_other_time();
+}
+
+bool GatewayThread::has_path(const Address& source) const {
+  return implementation_->has_path(source);
 }
 
 UdpCounters GatewayThread::get_socket_counters() const {

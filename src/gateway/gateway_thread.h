@@ -21,8 +21,11 @@ class GatewayThread {
   void set_token_keys(std::vector<TokenKey> keys);
   /// Selects SCHED_FIFO, if the system allows that.
   void set_realtime_priority(int priority);
-  /// Returns the total of a RelayTimeMeter, and never waits for the thread.
+  /// These two return the totals of a RelayTimeMeter, and never wait for the thread.
   [[nodiscard]] Duration get_relay_time() const;
+  [[nodiscard]] Duration get_other_time() const;
+  /// Returns whether it relays a browser to the edge from source, and never waits for the thread.
+  [[nodiscard]] bool has_path(const Address& source) const;
   /// Returns those of the socket toward the browsers, and never waits for the thread.
   [[nodiscard]] UdpCounters get_socket_counters() const;
   [[nodiscard]] GatewayStatistics get_statistics() const;

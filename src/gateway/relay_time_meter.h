@@ -26,10 +26,12 @@ class RelayTimeMeter {
     const std::int64_t total_count = channel_count + std::exchange(other_datagram_count_, 0);
     relay_time_ =
         relay_time_.load() + std::max(used_time, Duration{}) * channel_count / std::max<std::int64_t>(total_count, 1);
+    other_total_time_ = cpu_time - relay_time_.load();
   }
 
-  /// Returns the total. It may run on any thread.
+  /// These two return totals, and may run on any thread.
   [[nodiscard]] Duration get_relay_time() const { return relay_time_; }
+  [[nodiscard]] Duration get_other_time() const { return other_total_time_; }
 
  private:
   std::int64_t channel_datagram_count_ = 0;
@@ -37,6 +39,7 @@ class RelayTimeMeter {
   Duration other_time_{};
   Duration cpu_time_{};
   std::atomic<Duration> relay_time_{};
+  std::atomic<Duration> other_total_time_{};
 };
 
 }  // namespace twinrender

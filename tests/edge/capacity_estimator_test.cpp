@@ -21,7 +21,7 @@ class CapacityEstimation : public testing::Test {
     const std::uint64_t frame_count = session_count * ticks_per_sample;
     const auto busy_time = std::chrono::duration_cast<Duration>(frame_cost * frame_count + sample_interval * idle_load);
     for (auto remaining_count = duration / sample_interval; remaining_count > 0; --remaining_count) {
-      host.cpu_time = busy_time;
+      host.cpu_time = busy_time + host.gateway_other_time;
       estimator.record_sample(
           {sample_interval, {busy_time, frame_count, frame_count, 0, frame_count * frame_size}, host});
     }
@@ -52,6 +52,21 @@ TEST_F(CapacityEstimation, is_limited_by_the_gateway_only_while_browsers_load_it
   EXPECT_EQ(estimator.get_estimate().limit_name, "gateway");
 
   host.gateway_time = {};
+  record_load(1s, 100, 10us);
+  EXPECT_EQ(get_capacity(), 1583U);
+}
+
+TEST_F(CapacityEstimation, applies_the_gateway_only_to_browsers) {
+  host.gateway_time = sample_interval / 2;
+  estimator.set_instance_counts(20, 80);
+  record_load(1s, 100, 10us);
+  EXPECT_NEAR(get_capacity(), 38 + 80, 1);
+  EXPECT_EQ(estimator.get_estimate(false).instance_count_max, 1583U);
+}
+
+TEST_F(CapacityEstimation, is_not_lowered_by_a_flood_of_the_gateway) {
+  host.core_count = 1;
+  host.gateway_other_time = sample_interval / 4;
   record_load(1s, 100, 10us);
   EXPECT_EQ(get_capacity(), 1583U);
 }

@@ -25,12 +25,29 @@ TEST(SiteAdmission, refuses_every_request_while_another_edge_owns_the_site) {
   SeededRandom random(1);
   SiteAdmission admission({settings, profile, 1, feed, view, lag_monitor, table, workers, random});
 
-  EXPECT_EQ(admission.get_site_status({}, false).unavailability, AttemptReason::draining);
+  EXPECT_EQ(admission.get_site_status({}, false, {}).unavailability, AttemptReason::draining);
   for (const AttemptKind kind : {AttemptKind::handover, AttemptKind::recovery, AttemptKind::join}) {
     const auto decision = admission.decide_attach(
         {}, {}, {}, {.epoch = 1, .kind = kind, .compatibility_id = profile.compatibility_id}, false);
     EXPECT_EQ(std::get<Refusal>(decision).reason, AttemptReason::draining);
   }
+}
+
+TEST(InstanceTable, asks_only_browsers_to_relieve_the_gateway) {
+  DiscardingSender sender;
+  FeedClient feed({.feed_node_count = 1}, get_tiny_game().get_profile(), sender);
+  InstanceTable table(feed, 1);
+  std::vector<std::shared_ptr<InstanceRecord>> records;
+  for (const bool is_relayed : {false, true, true}) {
+    const auto record = records.emplace_back(std::make_shared<InstanceRecord>());
+    record->is_relayed = is_relayed;
+    record->role = StreamRole::displayed;
+    table.insert_instance({}, record, table.get_reservation_pool().reserve_instance(1), {records.size(), 1});
+  }
+  table.set_departure_count(0, {0}, 1);
+  EXPECT_FALSE(records[0]->should_leave);
+  EXPECT_TRUE(records[1]->should_leave);
+  EXPECT_FALSE(records[2]->should_leave);
 }
 
 TEST(SiteAdmission, places_no_instance_on_a_worker_that_is_blocked_in_the_game) {

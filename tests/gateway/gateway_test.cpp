@@ -409,6 +409,7 @@ TEST(RelayTimeMeter, excludes_handshakes_and_floods) {
   meter.record_other_datagram({});
   meter.record_cpu_time(1s);
   EXPECT_EQ(meter.get_relay_time(), 20us);
+  EXPECT_EQ(meter.get_other_time(), 1s - 20us);
 }
 
 // Running clients keep their fingerprints through an upgrade of the edges.

@@ -76,12 +76,16 @@ TEST(GatewayThread, stops_polling_a_closed_path_of_which_another_descriptor_tabl
   const int initial_count = count_polled_descriptors();
   const int path_descriptor = find_lowest_free_descriptor();
   dtls.send_record(peer->encode_data(100, Bytes{3, 0}));
-  wait_until([&] { return sockets[0]->receive([](const Address&, ByteView) {}) > 0; });
+  Address path;
+  wait_until([&] { return sockets[0]->receive([&](const Address& source, ByteView) { path = source; }) > 0; });
+  EXPECT_TRUE(gateway.has_path(path));
+  EXPECT_FALSE(gateway.has_path(browser.get_local_address()));
   ASSERT_EQ(count_polled_descriptors(), initial_count + 1);
   const OwnedDescriptor copy(check_system_call(dup(path_descriptor), "dup"));
   dtls.send_record(peer->encode_packet(6, 0, {}));
   wait_until([&] { return gateway.get_statistics().connection_count == 0; });
   EXPECT_EQ(count_polled_descriptors(), initial_count);
+  EXPECT_FALSE(gateway.has_path(path));
 }
 
 TEST(GatewayThread, answers_requests_for_its_advertised_address_and_the_local_one_that_they_reach) {

@@ -83,7 +83,7 @@ TEST_F(RendererPoolTest, the_24_players_of_a_dead_server_recover_within_500_ms_b
   ASSERT_EQ(get_statistics("s1").instance_count, 24U);
   ASSERT_EQ(get_statistics("s2").ready_renderer_count, 24U);
   SimulatedEdge& neighbor = cluster->get_site("s2");
-  const SiteStatus status = neighbor.get_node().get_admission().get_site_status(neighbor.read_clock(), false);
+  const SiteStatus status = neighbor.get_node().get_admission().get_site_status(neighbor.read_clock(), false, {});
   EXPECT_EQ(status.recovery_load_delay_ms, 0U);
   EXPECT_GT(status.join_load_delay_ms, 2000U);
   EXPECT_EQ(status.render_latency_ms, 8);

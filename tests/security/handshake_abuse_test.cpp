@@ -45,6 +45,82 @@ TEST_F(HandshakeAbuse, a_claim_at_an_edge_with_room_shortens_no_lease) {
   EXPECT_EQ(count_edge_instances(), 1U);
 }
 
+TEST_F(HandshakeAbuse, each_player_who_claims_a_full_edge_ends_one_silent_instance) {
+  std::uint64_t session_id = 10;
+  const auto count_spare_instances = [&] {
+    return exchange_request(credentials, seal_request(credentials)).status.recovery_spare_count;
+  };
+  // These players fall silent once they are displayed.
+  const auto fill_edge = [&] {
+    while (count_spare_instances() > 0) {
+      const SessionCredentials resident = ScriptedCluster::create_credentials(session_id++);
+      AttachRequest request = create_attach(resident, 1);
+      request.kind = AttemptKind::recovery;
+      send_datagram(open_stream(resident, request).seal_message(create_update()));
+    }
+  };
+  const auto claim_headroom = [&](const SessionCredentials& claimant) {
+    const AddressCookie cookie = exchange_request(claimant, seal_request(claimant)).status.cookie;
+    Bytes plaintext = encode_message(HandshakeRequest{.overflow = OverflowClaim{cookie, AttemptKind::recovery}});
+    plaintext.resize(handshake_plaintext_size);
+    send_datagram(seal_handshake(DatagramType::handshake_request, claimant, plaintext, cluster.random));
+    cluster.run_for(200ms);
+  };
+  fill_edge();
+  cluster.run_for(1200ms);
+  ASSERT_EQ(count_spare_instances(), 0U);
+  claim_headroom(credentials);
+  ASSERT_EQ(count_spare_instances(), 1U);
+  fill_edge();
+  for (int round = 0; round < 4; ++round) {
+    claim_headroom(credentials);
+  }
+  EXPECT_EQ(count_spare_instances(), 0U);
+  claim_headroom(other_credentials);
+  EXPECT_EQ(count_spare_instances(), 1U);
+}
+
+/// Each instance of a browser takes a tenth of the gateway's thread.
+struct GatewayHost final : EdgeHost {
+  [[nodiscard]] HostSample take_sample() const override {
+    return {.gateway_time = gateway_time += edge_maintenance_interval / 10 * browser_count};
+  }
+  [[nodiscard]] bool is_gateway_path(const Address& source) const override { return source == path; }
+
+  Address path;
+  int browser_count = 0;
+  mutable Duration gateway_time{};
+};
+
+TEST_F(HandshakeAbuse, browsers_that_fill_the_gateway_leave_room_for_native_clients) {
+  static GatewayHost host;
+  host = {};
+  host.path = client_address;
+  cluster.get_edge(0).set_host(host);
+  std::vector<OpenStream> streams;
+  for (; host.browser_count < 12; ++host.browser_count) {
+    const SessionCredentials browser = ScriptedCluster::create_credentials(10 + host.browser_count);
+    streams.push_back(open_stream(browser, create_attach(browser, 1)));
+  }
+  for (int step = 0; step < 120; ++step) {
+    for (OpenStream& stream : streams) {
+      send_datagram(stream.seal_message(create_update()));
+    }
+    cluster.run_for(tick_period);
+  }
+  ASSERT_EQ(cluster.get_edge(0).get_statistics().capacity_limit, "gateway");
+  const auto is_admitted = [&](const SessionCredentials& sender, const Address& source) {
+    AttachRequest request = create_attach(sender, 1);
+    const SiteStatus status = exchange_request(sender, seal_request(sender), source).status;
+    request.cookie = status.cookie;
+    const HandshakeReply reply = exchange_request(sender, seal_request(sender, request), source);
+    EXPECT_EQ(std::holds_alternative<Admission>(reply.attach.value().decision), status.join_spare_count > 0);
+    return status.join_spare_count > 0;
+  };
+  EXPECT_FALSE(is_admitted(credentials, client_address));
+  EXPECT_TRUE(is_admitted(other_credentials, other_address));
+}
+
 TEST_F(HandshakeAbuse, the_replies_to_replays_from_many_addresses_have_consecutive_nonces) {
   constexpr std::size_t nonce_offset = 14;
   const Bytes request = seal_request(credentials);

@@ -11,7 +11,7 @@ room, the claim is no longer renewed, so a claimant who does not take it holds i
 
 **Tests.** `HandshakeAbuse.one_player_cannot_claim_the_headroom_of_an_empty_edge` and `a_claim_at_an_edge_with_room_shortens_no_lease`.
 
-**Limits.** On a full edge any player can shorten the leases, as one who really waits does.
+**Limits.** A claim on a full edge [ends one silent instance](claims-shorten-leases.md).
 
 **Open: joins take the headroom of recoveries** (`AdmissionKnownIssue`). A reserve that no join may take would refuse players for good below `max_sessions`, the defect of
 [a full district](../../admission.md#a-full-district), and would hold only 4% of a failed site's players. Evicting a join would move the gap to another player. Neither was built.

@@ -49,13 +49,19 @@ void CapacityEstimator::record_sample(const LoadSample& sample, double allowed_c
     return to_seconds(std::max(time - host.handshake_time, Duration{}));
   };
   worker_time_.record_usage(sample, exclude_handshakes(work.busy_time), worker_count_);
-  gateway_time_.record_usage(sample, to_seconds(host.gateway_time), 1);
+  LoadSample relayed_sample{.interval = sample.interval, .work = work, .has_arrival_burst = sample.has_arrival_burst};
+  if (relayed_count_ > 0) {
+    for (std::uint64_t* count : {&relayed_sample.work.frame_count, &relayed_sample.work.tick_count}) {
+      *count = *count * relayed_count_ / (relayed_count_ + native_count_);
+    }
+  }
+  gateway_time_.record_usage(relayed_sample, to_seconds(host.gateway_time), 1);
   stated_core_count_ = host.core_count;
   const RendererWork& renderers = sample.renderer_work;
-  cpu_time_.record_usage(
-      sample,
-      exclude_handshakes(host.cpu_time - renderers.background_cpu_time) + to_seconds(renderers.external_cpu_time),
-      std::min(host.core_count, allowed_core_count));
+  cpu_time_.record_usage(sample,
+                         exclude_handshakes(host.cpu_time - host.gateway_other_time - renderers.background_cpu_time) +
+                             to_seconds(renderers.external_cpu_time),
+                         std::min(host.core_count, allowed_core_count));
   device_time_.record_usage(sample, to_seconds(renderers.device_time), 1);
   egress_.record_usage(sample, static_cast<double>(work.sent_byte_count), host.link_bytes_per_s);
 }
@@ -70,7 +76,7 @@ std::uint32_t CapacityEstimator::limit_instance_count(double instance_count) con
                      : std::numeric_limits<std::int32_t>::max();
 }
 
-CapacityEstimate CapacityEstimator::get_estimate() const {
+CapacityEstimate CapacityEstimator::get_estimate(bool is_relayed) const {
   const std::uint32_t configured_count = limit_instance_count(max_sessions_);
   CapacityEstimate estimate{.instance_count_max = configured_count,
                             .peak_cost_instance_count_max = configured_count,
@@ -78,12 +84,18 @@ CapacityEstimate CapacityEstimator::get_estimate() const {
   for (const auto& [name, resource] :
        {std::pair{"workers", &worker_time_}, std::pair{"gateway", &gateway_time_}, std::pair{"cpu", &cpu_time_},
         std::pair{"device", &device_time_}, std::pair{"egress", &egress_}}) {
+    if (resource == &gateway_time_ && !is_relayed) {
+      continue;
+    }
+    const auto exempt_count = static_cast<double>(resource == &gateway_time_ ? native_count_ : 0);
     const bool is_quota = resource == &cpu_time_ && stated_core_count_ < worker_count_;
-    const double peak_count = resource->get_peak_cost_instance_count_max() * (is_quota ? quota_arrival_share : 1);
-    const double count = resource == &cpu_time_ && are_cores_saturated_ ? resource->get_saturated_instance_count_max()
-                                                                        : resource->get_instance_count_max();
+    const double peak_count =
+        exempt_count + resource->get_peak_cost_instance_count_max() * (is_quota ? quota_arrival_share : 1);
+    const double count = resource == &cpu_time_ && are_cores_saturated_
+                             ? resource->get_saturated_instance_count_max()
+                             : exempt_count + resource->get_instance_count_max();
     estimate.overload_instance_count_max =
-        std::min(estimate.overload_instance_count_max, resource->get_overload_instance_count_max());
+        std::min(estimate.overload_instance_count_max, exempt_count + resource->get_overload_instance_count_max());
     if (limit_instance_count(count) < estimate.instance_count_max) {
       estimate.instance_count_max = limit_instance_count(count);
       estimate.is_measured = true;

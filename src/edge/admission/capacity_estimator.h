@@ -46,7 +46,13 @@ class CapacityEstimator {
   void set_cores_saturated(bool are_saturated) { are_cores_saturated_ = are_saturated; }
   /// See RendererPool::get_renderer_count_max().
   void set_renderer_count_max(double count) { renderer_count_max_ = count; }
-  [[nodiscard]] CapacityEstimate get_estimate() const;
+  /// The instances of browsers and the others, for the following samples.
+  void set_instance_counts(std::size_t relayed_count, std::size_t native_count) {
+    relayed_count_ = relayed_count;
+    native_count_ = native_count;
+  }
+  /// Returns the counts up to which browsers fit. Without is_relayed, it ignores the gateway, as native clients do.
+  [[nodiscard]] CapacityEstimate get_estimate(bool is_relayed = true) const;
   /// Returns the instances that one worker carries at the mean cost of all.
   [[nodiscard]] double get_instances_per_worker() const {
     return worker_time_.get_instance_count_max() / worker_count_;
@@ -56,8 +62,9 @@ class CapacityEstimator {
   [[nodiscard]] const ResourceEstimator& get_cpu_time() const { return cpu_time_; }
   /// Returns how many instances the resources that all workers share can serve at utilization_max.
   [[nodiscard]] double count_shared_resource_instances() const {
-    return std::min({gateway_time_.get_instance_count_max(), cpu_time_.get_instance_count_max(),
-                     device_time_.get_instance_count_max(), egress_.get_instance_count_max()});
+    return std::min({gateway_time_.get_instance_count_max() + static_cast<double>(native_count_),
+                     cpu_time_.get_instance_count_max(), device_time_.get_instance_count_max(),
+                     egress_.get_instance_count_max()});
   }
   /// See EdgeNode::get_handshake_load().
   [[nodiscard]] double get_handshake_load() const;
@@ -70,7 +77,10 @@ class CapacityEstimator {
   bool is_enabled_;
   /// Wall-clock time, so it includes the time that other processes or tenants take from a busy worker.
   ResourceEstimator worker_time_;
+  /// It counts only the instances of browsers.
   ResourceEstimator gateway_time_;
+  std::size_t relayed_count_ = 0;
+  std::size_t native_count_ = 0;
   /// Of the process and the sessions' renderers outside it, without the pool's loads.
   ResourceEstimator cpu_time_;
   bool are_cores_saturated_ = false;

@@ -29,6 +29,7 @@ class LoadSampler {
     sample.work = sum_work(sample.worker_work);
     sample.host.cpu_time -= previous.cpu_time;
     sample.host.gateway_time -= previous.gateway_time;
+    sample.host.gateway_other_time -= previous.gateway_other_time;
     sample.host.handshake_time -= previous.handshake_time;
     sample.host.receive_drop_count -= previous.receive_drop_count;
     sample.host.overflow_byte_count -= previous.overflow_byte_count;
