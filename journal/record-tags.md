@@ -35,3 +35,5 @@ and a header is invalid. An imitated term record at that very offset still raise
 
 In `UntaggedSegment.*`, 500 files with three layers of imitations open whole, and 600 with an inverted bit, an erased sector or a lost write are all detected.
 A segment of 16 MiB that consists of headers which announce 8 MiB loads in about 50 ms.
+
+libFuzzer ran for 10 minutes per target without a finding: 433,498 inputs for `storage`, with and without tags, and 69,947 for `backup`.

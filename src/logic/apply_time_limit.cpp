@@ -23,8 +23,6 @@ constexpr double unused_ratio_increase = 1.02;
 /// A member that applies entries more slowly than they arrive falls behind by more than this.
 constexpr Duration excess_delay_max = 5 * tick_period / 2;
 constexpr Duration base_delay_increase = 20us;
-/// Until inputs have been measured. They take less than the election timeout unless each needs 400 us.
-constexpr std::size_t initial_input_count_max = 256;
 
 }  // namespace
 
@@ -49,7 +47,7 @@ void ApplyTimeLimit::add_sample(const SealSample& sample) {
 
 std::size_t ApplyTimeLimit::get_input_count_max() const {
   if (!input_time_) {
-    return initial_input_count_max;
+    return unmeasured_input_count_max;
   }
   return std::max<std::size_t>(
       static_cast<std::size_t>(tick_ratio_ * (1 - other_tick_ratio_) * tick_period / std::max(*input_time_, 1ns)), 1);

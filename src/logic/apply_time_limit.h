@@ -8,6 +8,10 @@ namespace twinrender {
 
 struct SealSample;
 
+/// An entry may have this many inputs before any have been measured. They take less than the election timeout unless
+/// each needs 400 us.
+inline constexpr std::size_t unmeasured_input_count_max = 256;
+
 /// Bounds the inputs of an entry by the time that they take to apply, so that ticks continue however expensive the
 /// rules are. The time is at most 80% of what timers and other commands leave of a tick, or 95% while the rules run on
 /// other threads. It falls while the leader's other work or slower members need more.

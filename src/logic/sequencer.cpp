@@ -2,6 +2,7 @@
 
 #include <hwy/contrib/sort/vqsort.h>
 
+#include "logic/apply_time_limit.h"
 #include "logic/indexed_inputs.h"
 
 namespace twinrender {
@@ -11,6 +12,9 @@ namespace {
 constexpr std::size_t queued_entry_count_max = 8;
 /// A few slow inputs do not make the queue drop the next ones.
 constexpr std::size_t queue_count_limit_min = 4096;
+/// The measured time per input may be outdated, and one slow entry then collects a far larger one. So an entry has at
+/// most this multiple of the inputs of a measured one.
+constexpr std::size_t input_count_growth_max = 4;
 constexpr std::size_t prefetch_distance = 12;
 /// However many other commands an entry has, inputs get its size limit divided by this.
 constexpr std::size_t input_share_divisor = 4;
@@ -161,6 +165,13 @@ bool Sequencer::try_record_attach(const AttachCommand& command) {
   return true;
 }
 
+void Sequencer::set_input_count_max(std::size_t count) {
+  input_count_max_ = count;
+  const std::size_t measured_count = state_.get_input_applier().get_measured_input_count();
+  entry_input_count_max_ =
+      std::min(count, std::max(unmeasured_input_count_max, input_count_growth_max * measured_count));
+}
+
 Bytes Sequencer::seal_entry(TimePoint now, TickEntry header) {
   EntryRecord& entry = sealed_entries_.emplace_back(EntryRecord{.tick = header.tick, .seal_time = now});
   const std::size_t size_limit = limits_.entry_size;
@@ -169,7 +180,7 @@ Bytes Sequencer::seal_entry(TimePoint now, TickEntry header) {
       size_limit - std::min(size_limit, other_records_.size() - std::min(restore_part_size, other_records_.size()));
   const std::vector<QueuedInput> inputs =
       dequeue_inputs(are_inputs_held(header.tick) ? 0 : std::max(remaining_size, size_limit / input_share_divisor),
-                     input_count_max_, entry);
+                     entry_input_count_max_, entry);
   release_deferred_commands();
   entry.attaches = std::exchange(queued_attaches_, {});
   // The inputs come first, so that a close does not precede its session's last input.

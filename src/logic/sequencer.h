@@ -24,7 +24,8 @@ class Sequencer {
   }
   void set_limits(const LoadLimits& limits) { limits_ = limits; }
   /// Bounds the inputs of an entry. It must be at least 1.
-  void set_input_count_max(std::size_t count) { input_count_max_ = count; }
+  /// count is predicted from the recent entries, so the next one takes fewer inputs if those had far fewer.
+  void set_input_count_max(std::size_t count);
   /// Its entries hold only the commands and fields of this version, which must not decrease.
   void set_format_version(FormatVersion version) { format_version_ = version; }
   [[nodiscard]] FormatVersion get_format_version() const { return format_version_; }
@@ -117,6 +118,7 @@ class Sequencer {
   FormatVersion format_version_ = state_.get_format_version();
   LoadLimits limits_;
   std::size_t input_count_max_ = entry_input_size_max;
+  std::size_t entry_input_count_max_ = entry_input_size_max;
   std::size_t offered_size_ = 0;
   Tick held_tick_ = 0;
   /// The last report that raised held_tick_. Only its entry makes the clock jump there, and its edge may not repeat it.

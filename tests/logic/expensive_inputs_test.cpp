@@ -151,6 +151,19 @@ TEST(ExpensiveInputs, ticks_continue_without_an_election_while_inputs_wait) {
   }
 }
 
+TEST(ExpensiveInputs, slow_entry_after_free_inputs_collects_no_entry_of_all_waiting_inputs) {
+  ExpensiveCluster fixture;
+  auto& [games, cluster] = fixture;
+  fixture.offer_inputs(1s, 100);
+  for (ExpensiveGame& node_game : games) {
+    node_game.input_time = 1ms;
+  }
+  std::ignore = cluster.take_longest_gap();
+  fixture.offer_inputs(2 * tick_period, 100);
+  fixture.offer_inputs(4s);
+  EXPECT_LE(cluster.take_longest_gap(), 1s);
+}
+
 /// Small entries fit into one time slice, so their time per input does not predict that of a large one.
 TEST(ExpensiveInputs, known_issue_ticks_continue_on_nodes_that_are_preempted_during_large_entries) {
   ExpensiveCluster fixture;

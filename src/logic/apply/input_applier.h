@@ -43,6 +43,8 @@ class InputApplier {
 
   /// Returns the elapsed time per input of recent entries, if there were any.
   [[nodiscard]] std::optional<Duration> get_input_time() const { return selector_.get_input_time(); }
+  /// Returns the input count of the largest of those entries.
+  [[nodiscard]] std::size_t get_measured_input_count() const { return selector_.get_measured_input_count(); }
   /// Returns whether the inputs of the last entry ran ahead of it.
   [[nodiscard]] bool was_entry_early() const { return was_entry_early_; }
   [[nodiscard]] const ApplyStatistics& get_statistics() const { return statistics_; }

@@ -15,8 +15,12 @@ constexpr std::size_t retry_interval_run_count = 30;
 
 }  // namespace
 
+std::size_t ThreadCountSelector::RecentTimes::get_input_count_max() const {
+  return std::ranges::max(runs_, {}, &Run::input_count).input_count;
+}
+
 std::optional<Duration> ThreadCountSelector::RecentTimes::estimate_input_time() const {
-  const std::size_t count_max = std::ranges::max(runs_, {}, &Run::input_count).input_count;
+  const std::size_t count_max = get_input_count_max();
   std::optional<Duration> input_time;
   for (const auto& [input_count, time] : runs_) {
     if (2 * input_count > count_max) {
