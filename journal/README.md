@@ -82,6 +82,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [Verdicts across memberships, releases and clusters](verdicts-from-logs.md)
 - [Quorums that share two voters](quorums.md), and [their model](quorum-model.md)
 - [Rejoin gate](rejoin-gate.md)
+- [Telling a node's own work from a pause](own-work-and-pauses.md)
 - [Cluster identity](cluster-identity.md)
 - [The intact-disk record](intact-disk-record.md)
 - [Restarts and catch-up at the city's size](tier-restart.md)
