@@ -6,6 +6,7 @@
 #include "determinism/input_stream.h"
 #include "protocol/incarnation_order.h"
 #include "sdk/modified_game.h"
+#include "simulator/procedures.h"
 #include "support/known_issue.h"
 #include "support/logic_script.h"
 #include "support/session_events.h"
@@ -110,8 +111,8 @@ TEST(FalseReports, logged_session_id_survives_a_parser_of_doubles) {
   EXPECT_KNOWN_FAILURE(EXPECT_EQ(describe_event(event).at("session_id"), std::to_string(session_id)));
 }
 
-/// Returns the timeline's longest freeze of a player who meets fault beside a healthy edge. fault lasts for duration.
-nlohmann::json describe_longest_freeze(void (SimulatedDevice::*fault)(Duration), Duration duration,
+/// Returns the timeline's longest freeze of a player at a healthy edge. The fault lasts for duration.
+nlohmann::json describe_longest_freeze(const std::function<void(SimulatedCluster&)>& start_fault, Duration duration,
                                        Duration refresh_interval = tick_period) {
   Scenario scenario = create_street(1, 120);
   add_player(scenario, 0, 0);
@@ -120,7 +121,7 @@ nlohmann::json describe_longest_freeze(void (SimulatedDevice::*fault)(Duration),
       {.state_check_interval = ticks_per_second,
        .configure_player = [=](std::size_t, PlayerOptions& options) { options.refresh_interval = refresh_interval; }});
   cluster.advance_time(3s);
-  (cluster.get_player("p1").*fault)(duration);
+  start_fault(cluster);
   cluster.advance_time(duration + 5s);
   nlohmann::json longest = {{"freeze", 0.0}, {"cause", "none"}};
   for (const SessionEvent& event : take_new_events(cluster.get_site("s1").get_node())) {
@@ -132,7 +133,8 @@ nlohmann::json describe_longest_freeze(void (SimulatedDevice::*fault)(Duration),
 }
 
 double measure_reported_freeze_s(Duration outage_duration, Duration refresh_interval = tick_period) {
-  return describe_longest_freeze(&SimulatedDevice::cut_radio, outage_duration, refresh_interval).at("freeze");
+  const auto cut_radio = [=](SimulatedCluster& cluster) { cluster.get_player("p1").cut_radio(outage_duration); };
+  return describe_longest_freeze(cut_radio, outage_duration, refresh_interval).at("freeze");
 }
 
 TEST(FalseReports, timeline_has_the_length_of_a_freeze_at_30_hz) {
@@ -150,9 +152,56 @@ TEST(FalseReports, timeline_has_the_length_of_a_freeze_of_80_s) {
 }
 
 TEST(FalseReports, timeline_does_not_blame_the_edge_for_a_suspension) {
-  ASSERT_NE(describe_longest_freeze(&SimulatedDevice::suspend, 1s).at("cause"), "edge_failed");
-  const nlohmann::json freeze = describe_longest_freeze(&SimulatedDevice::suspend, 19s);
+  const auto describe_suspension = [](Duration duration) {
+    return describe_longest_freeze([=](SimulatedCluster& cluster) { cluster.get_player("p1").suspend(duration); },
+                                   duration);
+  };
+  ASSERT_NE(describe_suspension(1s).at("cause"), "edge_failed");
+  const nlohmann::json freeze = describe_suspension(19s);
   EXPECT_KNOWN_FAILURE(EXPECT_NE(freeze.at("cause"), "edge_failed"));
+}
+
+TEST(FalseReports, timeline_does_not_blame_the_network_for_a_deleted_key) {
+  const auto delete_key = [](SimulatedCluster& cluster) {
+    EdgeNode& edge = cluster.get_site("s1").get_node();
+    TokenKey other_key = cluster.get_token_key();
+    ++other_key.id;
+    edge.set_token_keys({other_key});
+    cluster.schedule_at(cluster.get_time() + 3s, [&] { edge.set_token_keys({cluster.get_token_key()}); });
+  };
+  const nlohmann::json freeze = describe_longest_freeze(delete_key, 3s);
+  ASSERT_GT(freeze.at("freeze"), 2);
+  EXPECT_KNOWN_FAILURE(EXPECT_NE(freeze.at("cause"), "network"));
+}
+
+TEST(FalseReports, expired_session_that_every_backup_contains_is_not_rolled_back) {
+  const auto find_end_reason = [](int restore_count) {
+    Scenario scenario = create_street(1, 300);
+    add_player(scenario, 0, 0).taps.clear();
+    std::optional<AttemptReason> reason;
+    const auto record_reason = [&](const ClientEvent& event) {
+      if (const auto* expiry = std::get_if<SessionExpired>(&event)) {
+        reason = expiry->reason;
+      }
+    };
+    SimulatedCluster cluster(
+        scenario, get_tiny_game(),
+        {.state_check_interval = ticks_per_second,
+         .configure_player = [&](std::size_t, PlayerOptions& options) { options.event_observer = record_reason; }});
+    cluster.advance_time(2s);
+    cluster.get_player("p1").suspend(200s);
+    cluster.advance_time(1s);
+    for (int count = 0; count < restore_count; ++count) {
+      const auto backup = std::make_shared<Backup>();
+      EXPECT_TRUE(run_procedure(cluster, {create_backup_step(cluster, backup)}));
+      EXPECT_TRUE(run_procedure(cluster, restore_backup(cluster, backup)));
+    }
+    cluster.advance_time(205s - cluster.get_time());
+    return reason.value();
+  };
+  ASSERT_EQ(find_end_reason(2), AttemptReason::session_closed);
+  const AttemptReason reason = find_end_reason(8);
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(reason, AttemptReason::session_closed));
 }
 
 TEST(FalseReports, end_of_a_long_downlink_outage_is_no_logic_outage) {
