@@ -230,6 +230,8 @@ std::vector<Figure> compute_figures(const Scenario& scenario, const HistorySumma
       {"tap_latency_p50_ms", summary.tap_latency_ms.get_percentile(50)},
       {"tap_latency_p99_ms", summary.tap_latency_ms.get_percentile(99)},
       {"ack_latency_p99_ms", summary.ack_latency_ms.get_percentile(99)},
+      {"input_contradiction_count", summary.violations.get_entry(Promise::inputs).count},
+      {"late_input_player_count", totals.late_input_player_count},
       {"join_time_p99_ms", get_percentile(totals.join_times_ms, 99)},
       {"join_refusal_count", summary.join_refusal_count},
       {"recovery_count", totals.recovery_times_ms.size()},

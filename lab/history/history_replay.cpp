@@ -4,6 +4,8 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 
+#include <fstream>
+
 #include "history/capacity_check.h"
 #include "history/csv_fields.h"
 #include "history/history_checker.h"
@@ -18,6 +20,29 @@ std::string get_load_generator_name(const std::filesystem::path& path) {
   const std::size_t first_dash_index = stem.find('-');
   const std::size_t last_dash_index = stem.rfind('-');
   return first_dash_index < last_dash_index ? stem.substr(0, last_dash_index).substr(first_dash_index + 1) : "";
+}
+
+/// Returns NAME-THREAD.csv for a path that ends in TABLE-NAME-THREAD.csv.
+std::string get_recorder_suffix(const std::filesystem::path& path) {
+  const std::string name = path.filename();
+  return name.substr(name.find('-') + 1);
+}
+
+/// Returns the suffixes of the load generator threads that left a table empty or in mid-row, and reports each. Their
+/// tables end at different times, so together they would show inputs as lost.
+absl::flat_hash_set<std::string> find_truncated_recorders(const std::filesystem::path& history_directory,
+                                                          Violations& violations) {
+  absl::flat_hash_set<std::string> suffixes;
+  for (const std::string_view prefix : player_table_prefixes) {
+    for (const std::filesystem::path& path : list_files(history_directory, prefix, ".csv")) {
+      if (!get_load_generator_name(path).empty() && std::ifstream(path).seekg(-1, std::ios::end).get() != '\n' &&
+          suffixes.insert(get_recorder_suffix(path)).second) {
+        violations.add(Promise::history, "{} is truncated, so the tables *-{} are ignored", path.string(),
+                       get_recorder_suffix(path));
+      }
+    }
+  }
+  return suffixes;
 }
 
 /// Feeds the players' tables to a sink, one file at a time.
@@ -148,12 +173,18 @@ class TableReplayer {
 
 Evaluation evaluate_recorded_history(const Scenario& scenario, const std::filesystem::path& history_directory) {
   Violations missing_tables;
-  const auto list_table = [&](std::string_view table) {
+  const absl::flat_hash_set<std::string> truncated_suffixes =
+      find_truncated_recorders(history_directory, missing_tables);
+  const auto list_optional_table = [&](std::string_view table) {
     std::vector<std::filesystem::path> paths = list_files(history_directory, table, ".csv");
-    if (paths.empty()) {
+    std::erase_if(paths, [&](const auto& path) { return truncated_suffixes.contains(get_recorder_suffix(path)); });
+    return paths;
+  };
+  const auto list_table = [&](std::string_view table) {
+    if (list_files(history_directory, table, ".csv").empty()) {
       missing_tables.add(Promise::history, "table {} is missing from {}", table, history_directory.string());
     }
-    return paths;
+    return list_optional_table(table);
   };
 
   HistoryChecker checker(scenario);
@@ -171,13 +202,13 @@ Evaluation evaluate_recorded_history(const Scenario& scenario, const std::filesy
       load_generator_names[player_index] = get_load_generator_name(path);
     }
   }
-  for (const std::filesystem::path& path : list_files(history_directory, "join_refusals", ".csv")) {
+  for (const std::filesystem::path& path : list_optional_table("join_refusals")) {
     replayer.replay_join_refusals(CsvReader(path));
   }
-  for (const std::filesystem::path& path : list_files(history_directory, "traffic", ".csv")) {
+  for (const std::filesystem::path& path : list_optional_table("traffic")) {
     replayer.replay_traffic(CsvReader(path));
   }
-  for (const std::filesystem::path& path : list_files(history_directory, "blackouts", ".csv")) {
+  for (const std::filesystem::path& path : list_optional_table("blackouts")) {
     replayer.replay_blackouts(CsvReader(path));
   }
   // A player that left before its first frame may have no rows.
@@ -197,7 +228,7 @@ Evaluation evaluate_recorded_history(const Scenario& scenario, const std::filesy
   for (PlayerSummary& player : summary.players) {
     player.load_generator_name = load_generator_names[player.player_index];
   }
-  for (const std::filesystem::path& path : list_files(history_directory, "failures", ".csv")) {
+  for (const std::filesystem::path& path : list_optional_table("failures")) {
     for (const std::string& message : read_failures(path)) {
       summary.violations.add(Promise::history, "{}", message);
     }

@@ -12,8 +12,9 @@ using std::chrono::milliseconds;
 
 void InputVerifier::record_input(InputSequence sequence, InputKind kind, ByteView payload, std::int64_t created_us) {
   if (sequence != get_created_sequence() + 1) {
-    summary_.violations.add(Promise::inputs, "{}: input sequence={} follows sequence={}", player_id_, sequence,
-                            get_created_sequence());
+    summary_.violations.add(Promise::inputs,
+                            "lost, repeated or reordered input of {}: input sequence={} follows sequence={}",
+                            player_id_, sequence, get_created_sequence());
     return;
   }
   inputs_.push_back({.created_us = created_us, .kind = kind, .payload = {payload.begin(), payload.end()}});
@@ -23,8 +24,10 @@ void InputVerifier::record_input(InputSequence sequence, InputKind kind, ByteVie
 void InputVerifier::record_acknowledgement(InputSequence sequence, Tick tick, std::int64_t ack_us) {
   const Input& previous = get_input(acknowledged_sequence_);
   if (sequence != acknowledged_sequence_ + 1 || sequence > get_created_sequence() || tick < previous.tick) {
-    summary_.violations.add(Promise::inputs, "{}: acknowledgement sequence={} tick={} follows sequence={} tick={}",
-                            player_id_, sequence, tick, acknowledged_sequence_, previous.tick);
+    summary_.violations.add(
+        Promise::inputs,
+        "lost, repeated or reordered input of {}: acknowledgement sequence={} tick={} follows sequence={} tick={}",
+        player_id_, sequence, tick, acknowledged_sequence_, previous.tick);
     return;
   }
   Input& input = get_input(++acknowledged_sequence_);
@@ -66,8 +69,10 @@ void InputVerifier::measure_taps(const FrameRecord& frame) {
 
 void InputVerifier::verify_claim(const Claim& claim) {
   const auto report = [&](const std::string& cause) {
-    summary_.violations.add(Promise::inputs, "{}: frames with state_tick={}..{} have input_sequence={}, {}", player_id_,
-                            claim.state_tick_min, claim.state_tick_max, claim.sequence, cause);
+    summary_.violations.add(
+        Promise::inputs,
+        "lost, repeated or reordered input of {}: frames with state_tick={}..{} have input_sequence={}, {}", player_id_,
+        claim.state_tick_min, claim.state_tick_max, claim.sequence, cause);
   };
   if (claim.sequence < first_sequence_ || claim.sequence > get_created_sequence()) {
     report(fmt::format("expected {} to {}", first_sequence_, get_created_sequence()));

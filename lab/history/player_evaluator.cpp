@@ -145,8 +145,12 @@ void PlayerEvaluator::check_acknowledgements(const PlayerSummary& player) {
   const double cutoff_us = schedule_.get_acknowledgement_cutoff_us(player, get_leave_us(scenario_, get_route(player)));
   for (const std::int64_t created_us : player.unacknowledged_created_us) {
     if (static_cast<double>(created_us) < cutoff_us) {
-      violations_.add(Promise::inputs, "{}: the input with created_us={} was never acknowledged", get_route(player).id,
-                      created_us);
+      ++totals_.late_input_player_count;
+      violations_.add(Promise::inputs, "late input of {}: the input with created_us={} was never acknowledged, and {}",
+                      get_route(player).id, created_us,
+                      player.runs.empty()
+                          ? "the player never displayed a frame"
+                          : fmt::format("the last frame has display_us={}", player.runs.back().last_display_us));
     }
   }
 }

@@ -26,6 +26,7 @@ struct PlayerTotals {
 
   std::uint64_t missed_refresh_count = 0;
   std::uint64_t skipped_tick_count = 0;
+  std::uint64_t late_input_player_count = 0;  ///< Those that left with an overdue acknowledgement.
   std::uint64_t refused_count = 0;
   std::uint64_t ungated_switch_count = 0;
   std::uint64_t sibling_handover_count = 0;

@@ -29,6 +29,7 @@ constexpr Duration start_delay_per_waypoint = 2us;
 /// Nodes on several machines outlive the scenario by this, since the clocks of the players' machines differ.
 constexpr double distributed_end_margin_s = 2;
 constexpr double load_generator_exit_timeout_s = 120;
+constexpr Duration load_generator_stop_timeout = 30s;
 /// Below the ports of the nodes.
 constexpr std::uint16_t relay_port = 9000;
 
@@ -82,7 +83,7 @@ class HostRun {
     play_scenario(clock);
 
     collect_node_statistics(cluster_, result_);
-    load_generator_.kill_process();
+    stop_load_generator();
     for (const LocalCluster::NodeMap* nodes : {&cluster_.get_edges(), &cluster_.get_logic_nodes()}) {
       for (const auto& [index, node] : *nodes) {
         node->process.kill_process();
@@ -188,6 +189,21 @@ class HostRun {
     }
     load_generator_.start_process(arguments);
     load_generator_.allow_exit();
+  }
+
+  /// After a failure it still runs, and needs time to write its tables and its summary.
+  void stop_load_generator() {
+    if (load_generator_.is_running()) {
+      load_generator_.terminate_process();
+      const TimePoint deadline = std::chrono::steady_clock::now() + load_generator_stop_timeout;
+      while (load_generator_.is_running() && std::chrono::steady_clock::now() < deadline) {
+        std::this_thread::sleep_for(poll_interval);
+        interruption_.throw_if_interrupted();
+      }
+      // Its exit status only reports the signal.
+      std::ignore = load_generator_.take_failure();
+    }
+    load_generator_.kill_process();
   }
 
   void play_scenario(const ScenarioClock& clock) {

@@ -296,6 +296,20 @@ TEST(RecordedHistory, shows_an_acknowledgement_that_names_another_tick) {
               testing::AllOf(HasSubstr("acknowledgement sequence=39 tick=7"), HasSubstr("table faults is missing")));
 }
 
+TEST(RecordedHistory, with_a_truncated_table_violates_history_and_shows_no_lost_input) {
+  const TestHistory test;
+  for (const std::uintmax_t size : {0, 100}) {
+    const TemporaryDirectory directory;
+    HistoryRecorder recorder(test.scenario, directory.get_path(), "test-0");
+    test.replay(recorder);
+    recorder.finish();
+    std::filesystem::resize_file(directory.get_path() / "inputs-test-0.csv", size);
+    const Violations violations = evaluate_recorded_history(test.scenario, directory.get_path()).violations;
+    EXPECT_THAT(violations.get_entry(Promise::history).examples.at(0), HasSubstr("inputs-test-0.csv is truncated"));
+    EXPECT_EQ(violations.get_entry(Promise::inputs).count, 0U);
+  }
+}
+
 TEST(RecordedHistory, with_a_malformed_row_is_refused_with_file_and_line) {
   const TestHistory test;
   const TemporaryDirectory directory;

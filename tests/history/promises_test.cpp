@@ -384,5 +384,22 @@ TEST(Rollback, violates_the_inputs_promise_and_is_reported_first_with_its_cause)
               testing::HasSubstr("were rolled back: 1 sessions ended, and 0 of them resumed"));
 }
 
+TEST(InputViolations, tell_a_late_input_from_a_lost_one_and_list_the_lost_one_first) {
+  TestHistory test;
+  drop_acknowledgements_from(test, 17.5e6);
+  const Evaluation late = test.evaluate();
+  EXPECT_EQ(late.get_figure("late_input_player_count"), 1);
+  EXPECT_EQ(late.get_figure("input_contradiction_count"), 0);
+  EXPECT_THAT(late.violations.get_entry(inputs).examples, testing::ElementsAre(testing::StartsWith("late input of p")));
+
+  test.get_frame(500).input_digest ^= 1U;
+  const Evaluation lost = test.evaluate();
+  EXPECT_EQ(lost.get_figure("late_input_player_count"), 1);
+  EXPECT_EQ(lost.get_figure("input_contradiction_count"), 1);
+  EXPECT_THAT(lost.violations.get_entry(inputs).examples,
+              testing::ElementsAre(testing::StartsWith("lost, repeated or reordered input of p"),
+                                   testing::StartsWith("late input of p")));
+}
+
 }  // namespace
 }  // namespace twinrender

@@ -37,14 +37,18 @@ TEST_F(VerdictTest, check_repeats_the_crash_of_a_node) {
   const std::unique_ptr<ChildProcess> run = start_run_with_paused_edge();
   kill(std::stoi(list_processes("--id=3").at(0).filename()), SIGKILL);
   ASSERT_EQ(wait_for_exit(run), 1);
-  // The run ended its load generator, whose tables are incomplete.
-  for (const std::string_view prefix : player_table_prefixes) {
-    for (const std::filesystem::path& path : list_files(get_path("out/history"), prefix, ".csv")) {
-      std::filesystem::remove(path);
-    }
-  }
   EXPECT_EQ(run_program({"check", get_path("out")}), 1);
   EXPECT_THAT(read_log(), HasSubstr("logic-3 died of signal 9"));
+  EXPECT_THAT(read_log(), testing::Not(HasSubstr("is truncated")));
+}
+
+TEST_F(VerdictTest, check_repeats_the_crash_of_the_load_generator) {
+  const std::unique_ptr<ChildProcess> run = start_run_with_paused_edge();
+  wait_until([&] { return std::filesystem::exists(get_path("out/history/blackouts-local-0.csv")); }, test_timeout);
+  kill(std::stoi(list_processes("--players-file").at(0).filename()), SIGKILL);
+  ASSERT_EQ(wait_for_exit(run), 1);
+  EXPECT_EQ(run_program({"check", get_path("out")}), 1);
+  EXPECT_THAT(read_log(), testing::AllOf(HasSubstr("loadgen-local died of signal 9"), HasSubstr("is truncated")));
 }
 
 TEST_F(VerdictTest, the_history_keeps_the_played_scenario_and_needs_its_load_samples) {
