@@ -1,3 +1,12 @@
+import {
+  checkNumber,
+  checkPose,
+  checkSettings,
+  checkString,
+  checkTime,
+  checkUnsigned,
+  convertBytes,
+} from "./arguments.js";
 import loadCoreModule, { type Core, type CoreModule } from "./core.js";
 import { DataChannel } from "./data_channel.js";
 import { DeadlineTimer } from "./deadline_timer.js";
@@ -22,7 +31,7 @@ export interface ConnectOptions {
   /** The output of `twinrender token issue`. They name one session. */
   credentials: string;
   /** For GameLogic::open_session. */
-  joinPayload?: Uint8Array;
+  joinPayload?: ArrayBuffer | ArrayBufferView;
   /** That of the game's renderer. It enables getReprojection(), and frames get a wider field of view. */
   projection?: (typeof projections)[number];
   /** Makes the session a stereo one, whose projection is always a perspective. See readEyes(). */
@@ -102,7 +111,10 @@ export class Client {
     );
     try {
       const coreSettings = { ...settings, frame_format: this.#format };
-      this.#callCore((core) => core.connect(coreSettings, credentials, joinPayload, decoderWorker !== null));
+      checkSettings(settings);
+      checkString("credentials", credentials);
+      const joinBytes = convertBytes("joinPayload", joinPayload);
+      this.#callCore((core) => core.connect(coreSettings, credentials, joinBytes, decoderWorker !== null));
       this.#getFingerprint();
       if (eyes !== undefined) {
         const defaults = { up: 0, forward: 0, yaw: 0, pitch: 0, roll: 0 };
@@ -118,8 +130,9 @@ export class Client {
   }
 
   /** Queues an input of up to 128 bytes, which is applied exactly once and in order. Returns its sequence number. */
-  sendInput(payload: Uint8Array): bigint {
-    return this.#callCore((core) => core.sendInput(payload));
+  sendInput(payload: ArrayBuffer | ArrayBufferView): bigint {
+    const bytes = convertBytes("payload", payload);
+    return this.#callCore((core) => core.sendInput(bytes));
   }
 
   /**
@@ -128,34 +141,39 @@ export class Client {
    */
   setPose(pose: Partial<Pose>, sampleTimeMs = performance.now()): void {
     const fullPose = { yaw: 0, pitch: 0, roll: 0, fieldOfView: 90, east: 0, north: 0, up: 0, ...pose };
-    if (!Object.values(fullPose).every(Number.isFinite)) {
-      throw new ClientError("invalid_argument", "every field of pose must be a finite number");
-    }
+    checkPose(fullPose);
+    checkTime("sampleTimeMs", sampleTimeMs);
     this.#callCore((core) => core.setPose(fullPose, sampleTimeMs));
   }
 
   /** Adds a position fix in degrees, which selects the site. Call it once or twice per second. */
   setPosition(latitude: number, longitude: number): void {
+    checkNumber("latitude", latitude);
+    checkNumber("longitude", longitude);
     this.#callCore((core) => core.setPosition(latitude, longitude));
   }
 
   /** From 10 to 1000. The default is 60. */
   setRefreshRate(rateHz: number): void {
+    checkNumber("rateHz", rateHz);
     this.#callCore((core) => core.setRefreshRate(rateHz));
   }
 
   /** The most latency that the client adds in order to bridge stalls and loss, from 0 to 200. The default is 110. */
   setLatencyBudget(budgetMs: number): void {
+    checkTime("budgetMs", budgetMs);
     this.#callCore((core) => core.setLatencyBudget(budgetMs));
   }
 
   /** Call it before setPosition(). The default for H.264 is 2. With 4, poses stay fresh at any added latency. */
   setDecoderCountMax(count: number): void {
+    checkUnsigned("count", count);
     this.#callCore((core) => core.setDecoderCountMax(count));
   }
 
   /** Replaces the credentials by others for the same session. Those of a new token key need new fingerprints. */
   setCredentials(credentials: string, fingerprints: Settings["certificate_fingerprints"]): void {
+    checkString("credentials", credentials);
     this.#callCore((core) => core.setCredentials(credentials));
     this.#fingerprints = fingerprints;
     this.#getFingerprint();
@@ -163,6 +181,7 @@ export class Client {
 
   /** Call it once per refresh, with the time at which its image will appear. With null, the previous image stays. */
   getFrame(displayTimeMs: number): Frame | null {
+    checkTime("displayTimeMs", displayTimeMs);
     const frame = this.#callCore((core) => core.getFrame(displayTimeMs));
     if (frame === null) {
       return null;
@@ -180,6 +199,8 @@ export class Client {
 
   /** Call it at every refresh, after setPose() and getFrame(). It is null before the first frame. */
   getReprojection(displayTimeMs: number, eyeIndex: 0 | 1 = 0): Reprojection | null {
+    checkTime("displayTimeMs", displayTimeMs);
+    checkUnsigned("eyeIndex", eyeIndex);
     return this.#callCore((core) => core.getReprojection(displayTimeMs, eyeIndex));
   }
 

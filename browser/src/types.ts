@@ -26,7 +26,7 @@ export interface Pose {
   roll: number;
   /** Horizontal. */
   fieldOfView: number;
-  /** These three are the head's offset from the avatar, in meters. */
+  /** These three are the head's offset from the avatar, in meters, and within 32.767. */
   east: number;
   north: number;
   up: number;

@@ -108,30 +108,3 @@ test("known_issue_draws_an_eye_after_the_application_has_changed_the_program", a
   assert.equal(firstRed, 255);
   expectKnownFailure(() => assert.equal(secondRed, 255));
 });
-
-test("known_issue_does_not_wrap_a_head_offset_of_40_m", async (context) => {
-  const { cluster, browser, url } = await startFixture(context, fixtureOptions);
-  const page = await openPage(browser, `${url}tests/index.html`);
-  /** Returns the first offset that a new session renders. */
-  const renderOffset = async (eastM: number) =>
-    page.evaluate(
-      async ([path, options, east]) => {
-        const { Client } = (await import(path)) as typeof import("../src/index.js");
-        const client = await Client.connect(options);
-        client.setPosition(1.3, 103.8);
-        for (;;) {
-          client.setPose({ east });
-          const frame = client.getFrame(await new Promise(requestAnimationFrame));
-          frame?.image.close();
-          if (frame?.pose.east) {
-            client.close();
-            return frame.pose.east;
-          }
-        }
-      },
-      ["/dist/src/index.js", await cluster.backend.issueSession(), eastM] as const,
-    );
-  assert.equal(Math.round(await renderOffset(30)), 30);
-  const eastM = await renderOffset(40);
-  expectKnownFailure(() => assert(eastM > 0));
-});
