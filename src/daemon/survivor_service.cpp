@@ -63,44 +63,88 @@ bool is_own_host(std::string_view address_text) {
   return true;
 }
 
+/// A locked directory of log files.
+class LogDirectory {
+ public:
+  LogDirectory(NodeId node_id, const std::filesystem::path& path)
+      : node_id_(node_id), disk_(path, [this](DiskCompletion completion) {
+          asio::post(io_context_, [this, completion = std::move(completion)] { completion_ = completion; });
+        }) {}
+
+  /// Discards the loaded log, so that the caller can move files.
+  FileDisk& unload_log() {
+    survivor_.reset();
+    return disk_;
+  }
+  Survivor& load_log() {
+    return survivor_ ? *survivor_ : survivor_.emplace(node_id_, disk_, [this] {
+      io_context_.run_one();
+      return completion_;
+    });
+  }
+
+ private:
+  NodeId node_id_;
+  asio::io_context io_context_;
+  asio::executor_work_guard<asio::io_context::executor_type> work_guard_{io_context_.get_executor()};
+  DiskCompletion completion_;
+  FileDisk disk_;
+  std::optional<Survivor> survivor_;
+};
+
+/// Offers the log that the node has archived for the configured cluster, until it has copied that cluster's log.
 class LocalSurvivor final : public SurvivorHandle {
  public:
   /// defect is a SurvivorLog::defect that the files cannot show.
   LocalSurvivor(const ClusterConfig& cluster, const LogicConfig& node, std::string defect = "")
       : cluster_name_(cluster.name),
         defect_(std::move(defect)),
-        directory_(check_owner(node.data_directory)),
-        disk_(directory_,
-              [this](DiskCompletion completion) {
-                asio::post(io_context_, [this, completion = std::move(completion)] { completion_ = completion; });
-              }),
-        survivor_(node.id, disk_, [this] {
-          io_context_.run_one();
-          return completion_;
-        }) {}
+        path_(check_owner(node.data_directory)),
+        archive_name_(format_archive_name(cluster.cluster_id)),
+        directory_(node.id, path_) {
+    if (FileDisk& disk = directory_.unload_log();
+        std::filesystem::exists(path_ / archive_name_) &&
+        read_incarnation_file(disk).value_or(IncarnationFile{}).successor_id == cluster.cluster_id) {
+      // An interruption has divided the log between both directories.
+      apply_recovery_result(disk, cluster.cluster_id);
+    }
+    if (!directory_.load_log().has_own_log() &&
+        std::filesystem::exists(path_ / archive_name_ / incarnation_file_name)) {
+      archive_.emplace(node.id, path_ / archive_name_);
+      defect_ = "was archived, and the node has no complete copy of the recovered one";
+    }
+  }
 
   SurvivorReport read_report() override {
-    SurvivorReport report{cluster_name_, survivor_.describe_log(), find_last_tick(survivor_.get_log())};
+    const Survivor& survivor = (archive_ ? *archive_ : directory_).load_log();
+    SurvivorReport report{cluster_name_, survivor.describe_log(), find_last_tick(survivor.get_log())};
     if (!defect_.empty()) {
       report.log.defect = defect_;
     }
     return report;
   }
-  [[nodiscard]] std::string describe_location() const override { return directory_; }
-  void fence_log(const Fence& fence) override { survivor_.fence_log(fence); }
+  [[nodiscard]] std::string describe_location() const override { return archive_ ? path_ / archive_name_ : path_; }
+  void fence_log(const Fence& fence) override {
+    if (archive_) {
+      archive_->load_log().record_archive_defect();
+      archive_.reset();
+      FileDisk& disk = directory_.unload_log();
+      disk.archive_files(fmt::format("incomplete-before-{:016x}", fence.successor_id), incarnation_file_name);
+      disk.restore_archive(archive_name_, incarnation_file_name);
+    }
+    directory_.load_log().fence_log(fence);
+  }
   void found_incarnation(Term founding_term, const Membership& members) override {
-    survivor_.found_incarnation(founding_term, members);
+    directory_.load_log().found_incarnation(founding_term, members);
   }
 
  private:
   std::string cluster_name_;
   std::string defect_;
-  std::filesystem::path directory_;
-  asio::io_context io_context_;
-  asio::executor_work_guard<asio::io_context::executor_type> work_guard_{io_context_.get_executor()};
-  DiskCompletion completion_;
-  FileDisk disk_;
-  Survivor survivor_;
+  std::filesystem::path path_;
+  std::string archive_name_;
+  LogDirectory directory_;
+  std::optional<LogDirectory> archive_;
 };
 
 class RemoteSurvivor final : public SurvivorHandle {

@@ -103,6 +103,25 @@ fs::path create_directory_durably(const fs::path& directory) {
   return fs::absolute(directory);
 }
 
+std::vector<std::string> list_data_files(const fs::path& directory) {
+  std::vector<std::string> names;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+    if (std::string name = entry.path().filename(); !name.starts_with('.') && !entry.is_directory()) {
+      names.push_back(std::move(name));
+    }
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+void move_files(const fs::path& source, const fs::path& target, const std::vector<std::string>& names) {
+  for (const std::string& name : names) {
+    fs::rename(source / name, target / name);
+  }
+  File(target, O_RDONLY).sync_all();
+  File(source, O_RDONLY).sync_all();
+}
+
 }  // namespace
 
 /// Log files overwrite spare files whose blocks are already allocated, so that fdatasync needs no commit of the file
@@ -333,14 +352,7 @@ FileDisk::FileDisk(const fs::path& directory, CompletionHandler handle_completio
 FileDisk::~FileDisk() = default;
 
 std::vector<std::string> FileDisk::list_files() const {
-  std::vector<std::string> names;
-  for (const fs::directory_entry& entry : fs::directory_iterator(implementation_->get_path())) {
-    if (std::string name = entry.path().filename(); !name.starts_with('.') && !entry.is_directory()) {
-      names.push_back(std::move(name));
-    }
-  }
-  std::ranges::sort(names);
-  return names;
+  return list_data_files(implementation_->get_path());
 }
 
 Bytes FileDisk::read_file(const std::string& name) const {
@@ -371,18 +383,19 @@ std::uint64_t FileDisk::generate_secret() {
 void FileDisk::archive_files(const std::string& subdirectory_name, const std::string& last_name) {
   const fs::path& path = implementation_->get_path();
   const fs::path subdirectory = create_directory_durably(path / subdirectory_name);
-  const auto move_files = [&](const std::vector<std::string>& names) {
-    for (const std::string& name : names) {
-      fs::rename(path / name, subdirectory / name);
-    }
-    File(subdirectory, O_RDONLY).sync_all();
-    File(path, O_RDONLY).sync_all();
-  };
   std::vector<std::string> names = list_files();
   std::erase(names, last_name);
   implementation_->remove_used_spares();
-  move_files(names);
-  move_files({last_name});
+  move_files(path, subdirectory, names);
+  move_files(path, subdirectory, list_files());
+}
+
+void FileDisk::restore_archive(const std::string& subdirectory_name, const std::string& first_name) {
+  const fs::path& path = implementation_->get_path();
+  const fs::path subdirectory = path / subdirectory_name;
+  move_files(subdirectory, path, {first_name});
+  move_files(subdirectory, path, list_data_files(subdirectory));
+  fs::remove_all(subdirectory);
 }
 
 void FileDisk::submit_operation(DiskQueue queue, std::uint64_t sequence, DiskOperation operation) {

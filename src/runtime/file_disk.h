@@ -24,6 +24,9 @@ class FileDisk : public Disk {
   [[nodiscard]] bool is_copied_file(const std::string& name) const override;
   [[nodiscard]] std::uint64_t generate_secret() override;
   void archive_files(const std::string& subdirectory_name, const std::string& last_name) override;
+  /// Undoes archive_files() in a directory without files. If that is interrupted, first_name has returned unless no
+  /// other file has.
+  void restore_archive(const std::string& subdirectory_name, const std::string& first_name);
   void submit_operation(DiskQueue queue, std::uint64_t sequence, DiskOperation operation) override;
 
  private:

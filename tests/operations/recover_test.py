@@ -1,6 +1,7 @@
 """The command recover, while the edges and their players keep running."""
 
 import json
+import re
 import shutil
 import unittest
 
@@ -105,6 +106,32 @@ class RecoverTest(ProcessFixture):
         self.start_ready_nodes(1, 2, 3, 4)
         self.assertGreaterEqual(self.get_statistic(1, "applied_input_count"), input_count)
         self.wait_for_service(players)
+
+    def test_archived_logs_outlast_the_loss_of_two_chosen_nodes_in_turn(self) -> None:
+        node_ids = [1, 2, 3, 4]
+        self.start_cluster(node_ids)
+        players = self.start_players()
+        self.wait_for_service(players)
+        input_count = self.get_leader_status()["statistics"]["applied_input_count"]
+        self.kill_processes(players, *node_ids)
+        output = self.recover_cluster("--confirm")
+        for is_move_interrupted in (False, True):
+            [holder_id] = re.findall(r"from the log of node (\d+)", output)
+            node_ids.remove(int(holder_id))
+            for node_id in node_ids:
+                self.start_node(node_id)
+                wait_until(lambda: list(self.get_data_directory(node_id).glob("replaced-by-*/incarnation")))
+            self.kill_processes(*node_ids)
+            if is_move_interrupted:
+                for node_id in node_ids:
+                    [path] = self.get_data_directory(node_id).glob("replaced-by-*/incarnation")
+                    path.rename(self.get_data_directory(node_id) / path.name)
+            self.write_config(node_ids)
+            self.assertRegex(self.run_command("recover", "--confirm", expected_statuses=(2,)),
+                             "(?s)replaced-by-.*was archived.*MAY BE LOST")
+            output = self.recover_cluster("--accept-data-loss")
+        self.start_ready_nodes(*node_ids)
+        self.assertGreaterEqual(self.get_statistic(node_ids[0], "applied_input_count"), max(input_count, 1))
 
     def test_running_nodes_and_unknown_ids_are_refused(self) -> None:
         self.start_cluster([1])

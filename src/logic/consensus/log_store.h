@@ -70,6 +70,8 @@ class LogStore {
   /// Call it once the log is durable and holds every commit. It takes effect on disk with put_incarnation() or
   /// try_persist_defect().
   void clear_defect() { defect_ = LogDefect::none; }
+  /// For a defect that the files cannot show. It needs try_persist_defect() too.
+  void set_defect(LogDefect defect) { defect_ = defect; }
   /// Removes the term, the log and the snapshot. Only before the first write.
   void discard_log();
   /// Has no effect if term is not higher than the current one.

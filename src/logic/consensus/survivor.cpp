@@ -13,6 +13,17 @@ Survivor::Survivor(NodeId node_id, Disk& disk, std::function<DiskCompletion()> w
   store_.check_node_id(node_id);
 }
 
+bool Survivor::has_own_log() const {
+  return get_log().get_last_index() != 0 &&
+         get_log().get_last_position().term >= store_.get_incarnation().founding_term;
+}
+
+void Survivor::record_archive_defect() {
+  store_.set_defect(LogDefect::empty);
+  store_.try_persist_defect();
+  wait_for_disk();
+}
+
 void Survivor::fence_log(const Fence& fence) {
   IncarnationFile incarnation = store_.get_incarnation();
   incarnation.successor_id = fence.successor_id;
@@ -56,11 +67,15 @@ void Survivor::wait_for_disk() {
   }
 }
 
+std::string format_archive_name(ClusterId successor_id) {
+  return fmt::format("replaced-by-{:016x}", successor_id);
+}
+
 Disk& apply_recovery_result(Disk& disk, ClusterId configured_id) {
   const IncarnationFile incarnation = read_incarnation_file(disk).value_or(IncarnationFile{});
   if (incarnation.successor_id != 0) {
     check_recovered_id(incarnation.successor_id, configured_id);
-    disk.archive_files(fmt::format("replaced-by-{:016x}", configured_id), incarnation_file_name);
+    disk.archive_files(format_archive_name(configured_id), incarnation_file_name);
   } else if (incarnation.cluster_id != 0) {
     check_recovered_id(incarnation.cluster_id, configured_id);
   }

@@ -13,6 +13,10 @@ class Survivor {
 
   [[nodiscard]] SurvivorLog describe_log() const { return describe_survivor_log(node_id_, store_); }
   [[nodiscard]] const MemoryLog& get_log() const { return store_.get_log(); }
+  /// Returns false while the directory is empty, or its node has not finished its first copy of a recovered log.
+  [[nodiscard]] bool has_own_log() const;
+  /// Marks an archived log as not intact, since its node may have acknowledged entries after it had archived it.
+  void record_archive_defect();
   /// Keeps the directory from serving any cluster but fence.successor_id.
   void fence_log(const Fence& fence);
   /// Makes this fenced log the first one of its successor. All other survivors must have been fenced.
@@ -26,6 +30,8 @@ class Survivor {
   std::function<DiskCompletion()> wait_for_completion_;
 };
 
+/// Returns the subdirectory in which apply_recovery_result() keeps the log that successor_id has replaced.
+[[nodiscard]] std::string format_archive_name(ClusterId successor_id);
 /// Precedes a node's start. Archives the files of a fenced directory, so that the node copies the successor's log.
 /// Throws InputError if a recovery has concerned the directory, and configured_id is not the id that it drew.
 Disk& apply_recovery_result(Disk& disk, ClusterId configured_id);
