@@ -144,6 +144,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
 
   [[nodiscard]] bool can_start_snapshot() const override { return replica_.can_start_snapshot(); }
 
+  [[nodiscard]] bool is_snapshot_verified() const override { return replica_.is_snapshot_verified(); }
+
   [[nodiscard]] std::size_t estimate_snapshot_size() const override { return state_.estimate_snapshot_size(); }
 
   [[nodiscard]] bool should_postpone_snapshot() const override { return !state_.get_restore_buffer().data.empty(); }
@@ -171,6 +173,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
 
   void confirm_states() {
     confirmation_.compare_states(consensus_.get_members());
+    replica_.record_confirmation(confirmation_.get_confirmed_state().tick, confirmation_.get_rejected_tick());
     feed_.set_confirmed_tick(confirmation_.get_confirmed_state().tick, confirmation_.get_rejected_tick());
   }
 
@@ -546,7 +549,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     const TickEntry header{.tick = last_sealed_tick_,
                            .clock_epoch = reading.epoch,
                            .rules_version = sealed_rules_version_,
-                           .checkpoint = checkpoint};
+                           .checkpoint = checkpoint,
+                           .leader_epoch = get_leader_epoch()};
     Bytes entry = sequencer_->seal_entry(now_, header);
     const auto replication_scope = measure_stage(Stage::replication);
     if (!consensus_.submit_entry(now_, std::move(entry))) {

@@ -63,6 +63,7 @@ std::optional<ReplicaHalt> Replica::check_entry(const TickEntry& entry) {
       return ReplicaHalt{HaltCause::diverged, tick, state_.get_rules_version(), committed_hash, *own_hash};
     }
     verified_ = *entry.checkpoint;
+    writer_.record_verified_checkpoint(tick);
   }
   disputes_.record_settlement(tick);
   return std::nullopt;

@@ -31,10 +31,13 @@ class Replica {
   [[nodiscard]] const TickEvents* apply_entry(ByteView encoding);
   /// See ReplicatedStateMachine.
   [[nodiscard]] bool can_start_snapshot() const { return writer_.can_start_log_snapshot(); }
-  bool append_snapshot_part(Bytes& output) {
-    return !halt_ && writer_.append_log_snapshot_part(output, get_verified().tick);
-  }
+  bool append_snapshot_part(Bytes& output) { return !halt_ && writer_.append_log_snapshot_part(output); }
+  [[nodiscard]] bool is_snapshot_verified() const { return writer_.is_log_snapshot_verified(); }
   void restore_snapshot(ByteView snapshot);
+  /// See SnapshotWriter.
+  void record_confirmation(Tick confirmed_tick, Tick rejected_tick) {
+    writer_.record_confirmation(confirmed_tick, rejected_tick);
+  }
 
   /// See LogicState::try_migration(). The reports name newer rules only while the last trial has passed.
   [[nodiscard]] bool try_migration();
@@ -48,7 +51,7 @@ class Replica {
   [[nodiscard]] Tick get_corrected_tick() const { return disputes_.get_corrected_tick(); }
 
   void request_backup() { writer_.request_backup(); }
-  [[nodiscard]] std::optional<Backup> take_backup() { return writer_.take_backup(get_verified().tick); }
+  [[nodiscard]] std::optional<Backup> take_backup() { return writer_.take_backup(); }
 
   [[nodiscard]] const LogicState& get_state() const { return state_; }
   [[nodiscard]] Checkpoint get_applied_state() const { return {state_.get_tick(), state_.get_hash()}; }

@@ -50,10 +50,12 @@ struct TickEntry {
   /// Of an earlier entry. A replica that computed another hash halts.
   std::optional<Checkpoint> checkpoint;
   ByteView indexed_inputs;  ///< See IndexedInputCodec. They apply before commands.
+  /// Identifies the leader's term, also among the histories of a restored log. It is 0 before format 9.
+  std::uint64_t leader_epoch = 0;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.version, self.tick, self.clock_epoch, self.commands, self.limits, self.rules_version, self.checkpoint,
-          self.indexed_inputs);
+          self.indexed_inputs, Since(9, self.leader_epoch));
   }
   static constexpr std::size_t fixed_field_count = 1;
 };

@@ -130,6 +130,67 @@ TEST_F(BackendServerTest, acknowledgement_discards_events_and_an_older_cursor_le
   EXPECT_EQ(page.cursor.sequence, 200);
 }
 
+TEST_F(BackendServerTest, lagging_node_returns_no_acknowledged_event_without_a_cursor) {
+  submit_echo(0, 5);
+  const EventCursor cursor = read_events(0).cursor;
+  nodes[0]->is_isolated = true;
+  ASSERT_EQ(await_reply(start_request<BackendResult>(find_leader(), OperationRequest{cursor})).error,
+            BackendError::none);
+  const auto reply = start_request<EventPage>(0, EventRequest{});
+  run_for(20ms);
+  nodes[0]->is_isolated = false;
+  const EventPage page = await_reply(reply);
+  EXPECT_EQ(page.error, BackendError::none);
+  EXPECT_EQ(page.first_sequence, 6);
+}
+
+TEST_F(BackendServerTest, full_queue_fails_neither_a_read_nor_the_check_for_a_quorum) {
+  const CommandBatch batch{"test", 1, std::vector(16, Bytes(4000))};
+  for (int count = 0; !*start_request<BackendResult>(0, OperationRequest{batch}); ++count) {
+    ASSERT_LT(count, 100);
+  }
+  const auto check = start_request<EventPage>(0, EventRequest{{.event_count_max = 0}});
+  EXPECT_EQ(check->value().error, BackendError::none);
+  EXPECT_EQ(read_events(0).error, BackendError::none);
+}
+
+TEST_F(BackendServerTest, cold_copy_of_a_replaced_log_end_rolls_back_and_keeps_the_right_events) {
+  const std::size_t leader = find_leader();
+  const std::size_t follower = 3 - leader;
+  submit_echo(leader, 2);
+  run_for(100ms);
+  std::vector<SimulatedDisk::Files> copies(node_count);
+  nodes[leader]->is_isolated = true;
+  std::ignore = start_request<BackendResult>(
+      leader, OperationRequest{CommandBatch{"replaced", 1, {encode_audit_command(AuditCommand::echo, 3, 1)}}});
+  run_for(40ms);
+  for (std::size_t index = 0; index < node_count; ++index) {
+    copies[index] = nodes[index]->disk.get_files();
+  }
+  kill_node(leader);
+  nodes[leader]->is_isolated = false;
+  run_for(3s);
+  ASSERT_EQ(submit_echo(follower, 5).error, BackendError::none);
+  const EventCursor cursor = parse_cursor(format_cursor(read_events(follower).cursor)).value();
+  ASSERT_EQ(cursor.sequence, 7);
+
+  is_rollback_expected = true;
+  for (std::size_t index = 0; index < node_count; ++index) {
+    kill_node(index);
+    nodes[index]->disk.restore_files(copies[index]);
+  }
+  for (std::size_t index = 0; index < node_count; ++index) {
+    start_node(index);
+  }
+  run_for(5s);
+  ASSERT_EQ(read_events(0).cursor.sequence, 5);
+  ASSERT_EQ(await_reply(start_request<BackendResult>(0, OperationRequest{cursor})).error, BackendError::none);
+  const EventPage page = read_events(0, {cursor});
+  EXPECT_EQ(page.rolled_back_count, 5);
+  EXPECT_EQ(page.missed_count, 0);
+  EXPECT_EQ(page.first_sequence, 3);
+}
+
 TEST_F(BackendServerTest, command_survives_the_death_of_the_leader) {
   kill_node(find_leader());
   EXPECT_EQ(submit_echo(0).error, BackendError::none);

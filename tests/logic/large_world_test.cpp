@@ -179,13 +179,21 @@ TEST(LargeSnapshot, log_snapshot_waits_for_a_backup_instead_of_finishing_it_at_o
   LargeWorld world(10'000);
   SnapshotWriter writer(world.state);
   writer.request_backup();
+  // Each entry is a checkpoint, so only the backup holds up the snapshot.
+  const auto apply_checkpoint = [&] {
+    std::ignore =
+        world.state.apply_entry({.tick = world.state.get_tick() + checkpoint_tick_interval, .clock_epoch = 1});
+  };
+  apply_checkpoint();
+  const Tick start_tick = world.state.get_tick();
   int entry_count = 0;
   for (writer.advance_backup(); !writer.can_start_log_snapshot(); writer.advance_backup()) {
-    world.apply_commands({});
+    apply_checkpoint();
     ++entry_count;
   }
   EXPECT_GT(entry_count, 40);
-  EXPECT_EQ(writer.take_backup(1).value().tick, 1U);
+  writer.record_verified_checkpoint(start_tick);
+  EXPECT_EQ(writer.take_backup().value().tick, start_tick);
 }
 
 }  // namespace

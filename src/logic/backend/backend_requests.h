@@ -13,9 +13,9 @@ inline constexpr std::size_t page_event_count_max = 10'000;
 inline constexpr std::size_t page_size_max = 1U << 20U;
 
 struct EventQuery {
-  std::optional<EventCursor> cursor;  ///< Absent for the first event that is not acknowledged.
-  std::size_t event_count_max = page_event_count_max;
-  Duration wait_time{};  ///< For the first event.
+  std::optional<EventCursor> cursor;                   ///< Absent for the first event that is not acknowledged.
+  std::size_t event_count_max = page_event_count_max;  ///< 0 only checks for a quorum, and submits no command.
+  Duration wait_time{};                                ///< For the first event.
 };
 
 struct EventPage {

@@ -19,10 +19,17 @@ void BackendServer::add_request(TimePoint now, BackendRequest request) {
     return;
   }
   auto& [operation, callback] = std::get<OperationRequest>(request);
+  // A query's barrier is exempt, so that batches do not fail reads.
+  if (operation_size_ >= backend_queue_size_max) {
+    callback({.error = BackendError::unavailable});
+    return;
+  }
   const auto convert_cursor = [&](EventCursor& cursor) -> BackendOperation {
     // This node may lag behind the cursor. If it lags by a branch, the log refuses the command.
-    const EventCursor end{std::numeric_limits<std::uint64_t>::max(), get_outbox().get_end().branches};
-    return EventAcknowledgement{find_common_sequence(cursor, end).value_or(0)};
+    const EventCursor& end = get_outbox().get_end();
+    return EventAcknowledgement{cursor.get_branch_id() == end.get_branch_id()
+                                    ? cursor.sequence
+                                    : find_common_sequence(cursor, end).value_or(0)};
   };
   add_operation(now,
                 std::visit(Overloaded{convert_cursor, [](auto& other) -> BackendOperation { return std::move(other); }},
@@ -31,10 +38,6 @@ void BackendServer::add_request(TimePoint now, BackendRequest request) {
 }
 
 void BackendServer::add_operation(TimePoint now, BackendOperation operation, ResultCallback callback) {
-  if (operation_size_ >= backend_queue_size_max) {
-    callback({.error = BackendError::unavailable});
-    return;
-  }
   PendingOperation& pending = operations_.emplace_back(
       PendingOperation{.callback = std::move(callback), .deadline = now + backend_request_timeout});
   if (auto* batch = std::get_if<CommandBatch>(&operation);
@@ -142,16 +145,17 @@ std::optional<EventPage> BackendServer::find_page(TimePoint now, PendingQuery& q
   const std::optional<EventCursor>& cursor = query.request.query.cursor;
   const std::optional<std::uint64_t> common_sequence =
       cursor ? find_common_sequence(*cursor, end) : outbox.get_acknowledged_sequence();
-  if (cursor && query.barrier == Barrier::absent &&
-      (common_sequence != cursor->sequence ||
-       std::ranges::count(end.branches, cursor->get_branch_id(), &Branch::id) == 0)) {
-    // A node that lags looks like one that was restored, until it has applied a command that is newer than the cursor.
+  // Until it has applied a command that is newer than the query, a node that lags looks like one that was restored, and
+  // has events that are acknowledged.
+  const bool needs_barrier = cursor ? common_sequence != cursor->sequence ||
+                                          std::ranges::count(end.branches, cursor->get_branch_id(), &Branch::id) == 0
+                                    : query.request.query.event_count_max > 0;
+  if (needs_barrier && query.barrier == Barrier::absent) {
     query.barrier = Barrier::pending;
     add_operation(now, EventAcknowledgement{}, [&query](const BackendResult& result) {
       query.barrier = result.tick != 0 ? Barrier::passed : Barrier::failed;
     });
-    return query.barrier == Barrier::failed ? std::optional(EventPage{.error = BackendError::unavailable})
-                                            : std::nullopt;
+    return std::nullopt;
   }
   if (!common_sequence) {
     return EventPage{.error = BackendError::unknown_cursor};
@@ -166,7 +170,7 @@ std::optional<EventPage> BackendServer::find_page(TimePoint now, PendingQuery& q
       (!cursor || cursor->get_branch_id() == branch_id_)) {
     return std::nullopt;
   }
-  page.cursor = {start_sequence + count, end.branches};
+  page.cursor = {start_sequence + count, end.branches, end.lineage};
   return page;
 }
 

@@ -9,29 +9,50 @@
 namespace twinrender {
 namespace {
 
-/// Returns the last sequence of the branch with this id that precedes cursor.
-std::optional<std::uint64_t> find_branch_end(const EventCursor& cursor, std::uint64_t branch_id) {
-  const auto branch = std::ranges::find(cursor.branches, branch_id, &Branch::id);
-  if (branch == cursor.branches.end()) {
-    return std::nullopt;
-  }
-  return branch + 1 == cursor.branches.end() ? cursor.sequence : std::min(cursor.sequence, branch[1].start_sequence);
-}
+using Checksum = std::uint32_t;
 
-}  // namespace
-
-std::optional<std::uint64_t> find_common_sequence(const EventCursor& first, const EventCursor& second) {
-  for (auto branch = first.branches.rbegin(); branch != first.branches.rend(); ++branch) {
-    if (const std::optional<std::uint64_t> second_end = find_branch_end(second, branch->id)) {
-      return std::min(*find_branch_end(first, branch->id), *second_end);
+/// Returns the id of the latest element of first that second has too, and the last sequence before either list's next.
+std::optional<Branch> find_common_end(std::span<const Branch> first, std::span<const Branch> second) {
+  const auto get_end = [](std::span<const Branch> list, auto element) {
+    return element + 1 == list.end() ? std::numeric_limits<std::uint64_t>::max() : element[1].start_sequence;
+  };
+  for (auto element = first.end(); element != first.begin();) {
+    --element;
+    if (const auto other = std::ranges::find(second, element->id, &Branch::id); other != second.end()) {
+      return Branch{element->id, std::min(get_end(first, element), get_end(second, other))};
     }
   }
   return std::nullopt;
 }
 
+}  // namespace
+
+std::optional<std::uint64_t> find_common_sequence(const EventCursor& first, const EventCursor& second) {
+  const std::optional<Branch> branch_end = find_common_end(first.branches, second.branches);
+  if (!branch_end) {
+    return std::nullopt;
+  }
+  std::uint64_t sequence = std::min({first.sequence, second.sequence, branch_end->start_sequence});
+  if (const std::optional<Branch> term_end = find_common_end(first.lineage.terms, second.lineage.terms)) {
+    return std::min(sequence, term_end->start_sequence);
+  }
+  for (const EventCursor* cursor : {&first, &second}) {
+    const std::vector<std::uint32_t>& counts = cursor->lineage.uncertain_counts;
+    const std::size_t index =
+        std::ranges::find(cursor->branches, branch_end->id, &Branch::id) - cursor->branches.begin();
+    if (index < counts.size() && index + 1 < cursor->branches.size()) {
+      sequence = std::min(sequence, cursor->branches[index + 1].start_sequence - counts[index]);
+    }
+  }
+  return sequence;
+}
+
 std::string format_cursor(const EventCursor& cursor) {
   Bytes bytes = encode_message(cursor);
-  WireWriter{bytes}(static_cast<std::uint32_t>(hash_bytes(bytes)));
+  if (cursor.lineage != EventLineage{}) {
+    WireWriter{bytes}(cursor.lineage);
+  }
+  WireWriter{bytes}(static_cast<Checksum>(hash_bytes(bytes)));
   return absl::WebSafeBase64Escape({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
 }
 
@@ -40,9 +61,16 @@ std::optional<EventCursor> parse_cursor(std::string_view text) {
   if (!absl::WebSafeBase64Unescape({text.data(), text.size()}, &bytes)) {
     return std::nullopt;
   }
-  const auto cursor = decode_message<EventCursor>({reinterpret_cast<const std::uint8_t*>(bytes.data()), bytes.size()});
-  return cursor && cursor->branches.size() <= branch_count_max && format_cursor(*cursor) == text ? cursor
-                                                                                                 : std::nullopt;
+  WireReader reader({reinterpret_cast<const std::uint8_t*>(bytes.data()), bytes.size()});
+  EventCursor cursor;
+  reader(cursor);
+  if (reader.is_valid() && reader.get_remainder().size() > sizeof(Checksum)) {
+    reader(cursor.lineage);
+  }
+  return reader.is_valid() && cursor.branches.size() <= branch_count_max && cursor.lineage.is_within_limits() &&
+                 format_cursor(cursor) == text
+             ? std::optional(std::move(cursor))
+             : std::nullopt;
 }
 
 }  // namespace twinrender

@@ -5,6 +5,16 @@
 namespace twinrender {
 
 void Outbox::append_event(const OutboxEvent& event, FormatVersion format_version) {
+  if (leader_epoch_ != 0) {
+    std::vector<Branch>& terms = header_.end.lineage.terms;
+    if (const std::uint64_t id = extend_hash(extend_hash(0, get_end().get_branch_id()), leader_epoch_);
+        terms.empty() || terms.back().id != id) {
+      terms.push_back({id, get_end().sequence});
+    }
+    if (terms.size() > term_count_max) {
+      terms.erase(terms.begin());
+    }
+  }
   const std::uint64_t chunk_id = header_.end.sequence++ / chunk_event_count;
   Chunk* chunk = chunks_.find(chunk_id);
   chunk = chunk != nullptr ? chunk : &chunks_.insert({chunk_id});
@@ -33,6 +43,34 @@ void Outbox::start_branch(std::uint64_t seed) {
       {extend_hash(extend_hash(header_.end.get_branch_id(), header_.event_hash), seed), get_end().sequence});
   if (branches.size() > branch_count_max) {
     branches.erase(branches.begin());
+    if (std::vector<std::uint32_t>& counts = header_.end.lineage.uncertain_counts; !counts.empty()) {
+      counts.erase(counts.begin());
+    }
+  }
+}
+
+void Outbox::record_uncertain_end() {
+  const EventCursor& end = get_end();
+  if (end.branches.empty()) {
+    return;
+  }
+  const std::uint64_t start_sequence = std::max(end.branches.back().start_sequence, header_.acknowledged_sequence);
+  // Searches backwards for the last event up to committed_tick_.
+  std::uint64_t sequence = end.sequence;
+  while (sequence > start_sequence) {
+    const std::uint64_t chunk_id = (sequence - 1) / chunk_event_count;
+    sequence = std::max(chunk_id * chunk_event_count, start_sequence);
+    Bytes events;
+    if (const std::size_t count = read_events(sequence, committed_tick_, chunk_event_count, outbox_size_max, events);
+        count > 0) {
+      sequence += count;
+      break;
+    }
+  }
+  if (sequence < end.sequence) {
+    std::vector<std::uint32_t>& counts = header_.end.lineage.uncertain_counts;
+    counts.resize(end.branches.size());
+    counts.back() = static_cast<std::uint32_t>(end.sequence - sequence);
   }
 }
 
@@ -84,7 +122,8 @@ bool Outbox::load_part(WireReader& reader) {
     return false;
   }
   check_invariant(header_.acknowledged_sequence <= get_end().sequence && get_end().sequence >> 62U == 0 &&
-                      chunks_.get_records().size() == count_chunks() && get_end().branches.size() <= branch_count_max,
+                      chunks_.get_records().size() == count_chunks() && get_end().branches.size() <= branch_count_max &&
+                      get_end().lineage.is_within_limits(),
                   "the snapshot's outbox with last_sequence={} is inconsistent", get_end().sequence);
   return true;
 }

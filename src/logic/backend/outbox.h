@@ -21,12 +21,19 @@ class Outbox {
   /// Returns what an event counts toward outbox_size_max.
   [[nodiscard]] static std::size_t get_event_size(ByteView payload) { return payload.size() + event_overhead_size; }
   [[nodiscard]] bool has_room(std::size_t size) const { return size_ + size <= outbox_size_max; }
+  /// Precedes the events of an entry from format 9 on, and follows the start of its branch. See TickEntry.
+  void begin_entry(std::uint64_t leader_epoch, Tick checkpoint_tick) {
+    leader_epoch_ = leader_epoch;
+    committed_tick_ = std::max(committed_tick_, checkpoint_tick);
+  }
   void append_event(const OutboxEvent& event, FormatVersion format_version);
   void count_refused_events(std::size_t count) { header_.refused_event_count += count; }
   /// Discards the events up to last_sequence, or all if it is beyond them.
   void acknowledge_events(std::uint64_t last_sequence);
   /// seed must differ from that of any other branch that starts from this state.
   void start_branch(std::uint64_t seed);
+  /// Precedes start_branch() if the last entries may have been uncommitted in another history.
+  void record_uncertain_end();
   /// Gives an outbox without a branch the oldest one of other, so that the cursors of other stay related to it.
   void inherit_first_branch(const Outbox& other);
 
@@ -41,6 +48,10 @@ class Outbox {
   [[nodiscard]] std::size_t get_size() const { return size_; }
   /// Covers every event that was ever appended, so an equal hash confirms all of them. It is 0 before the first.
   [[nodiscard]] std::uint64_t get_hash() const;
+
+  /// The state that format 9 has added, which belongs to the snapshot's header.
+  void save_lineage(WireWriter& writer) const { writer(header_.end.lineage, committed_tick_); }
+  void load_lineage(WireReader& reader) { reader(header_.end.lineage, committed_tick_); }
 
   /// See SnapshotTable.
   void save(WireWriter& writer) const {
@@ -79,6 +90,8 @@ class Outbox {
   Header header_;
   SnapshotTable<Chunk> chunks_;
   std::size_t size_ = 0;
+  std::uint64_t leader_epoch_ = 0;  ///< Of the current entry.
+  Tick committed_tick_ = 0;         ///< The entries up to it were committed before a later one was sealed.
 };
 
 }  // namespace twinrender

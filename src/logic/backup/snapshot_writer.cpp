@@ -2,10 +2,13 @@
 
 namespace twinrender {
 
-bool SnapshotWriter::append_log_snapshot_part(Bytes& output, Tick verified_tick) {
-  if (!log_snapshot_tick_) {
-    check_invariant(can_start_log_snapshot(), "a snapshot cannot start at tick={}, during a backup", state_.get_tick());
-    log_snapshot_tick_ = state_.get_tick();
+bool SnapshotWriter::append_log_snapshot_part(Bytes& output) {
+  if (!has_log_snapshot_) {
+    check_invariant(can_start_log_snapshot(),
+                    "a snapshot cannot start at tick={}, during a backup or without a means to verify it",
+                    state_.get_tick());
+    has_log_snapshot_ = true;
+    start_verification(log_verification_);
     target_ = Target::log;
   }
   if (target_ == Target::log) {
@@ -13,24 +16,53 @@ bool SnapshotWriter::append_log_snapshot_part(Bytes& output, Tick verified_tick)
     // The next entry finds the state free, so that back-to-back snapshots do not starve a backup.
     return false;
   }
-  if (verified_tick < *log_snapshot_tick_) {
-    return false;
-  }
-  log_snapshot_tick_.reset();
-  return true;
+  has_log_snapshot_ = !log_verification_.has_ended();
+  return !has_log_snapshot_;
 }
 
 void SnapshotWriter::abandon_snapshots() {
   is_backup_requested_ = is_backup_requested_ || backup_;
   backup_.reset();
-  log_snapshot_tick_.reset();
+  has_log_snapshot_ = false;
   target_ = Target::none;
 }
 
+void SnapshotWriter::record_verified_checkpoint(Tick tick) {
+  for (Verification* verification : {&log_verification_, &backup_verification_}) {
+    if (!verification->has_ended() && tick >= verification->tick) {
+      verification->checkpoint_tick = tick;
+    }
+  }
+}
+
+void SnapshotWriter::record_confirmation(Tick confirmed_tick, Tick rejected_tick) {
+  confirmed_tick_ = confirmed_tick;
+  rejected_tick_ = rejected_tick;
+  for (Verification* verification : {&log_verification_, &backup_verification_}) {
+    if (!verification->is_confirmed.has_value() && confirmed_tick >= verification->tick) {
+      verification->is_confirmed = rejected_tick < verification->tick;
+    }
+  }
+}
+
+bool SnapshotWriter::is_state_verifiable() const {
+  const Tick tick = state_.get_tick();
+  return is_checkpoint(state_) ||
+         (confirmed_tick_ + ticks_per_second >= tick && rejected_tick_ + ticks_per_second < tick);
+}
+
+void SnapshotWriter::start_verification(Verification& verification) {
+  verification = {.tick = state_.get_tick()};
+  record_confirmation(confirmed_tick_, rejected_tick_);
+}
+
 void SnapshotWriter::advance_backup() {
-  if (is_backup_requested_ && target_ == Target::none) {
+  is_backup_requested_ =
+      is_backup_requested_ || (backup_ && backup_verification_.has_ended() && !backup_verification_.has_passed());
+  if (is_backup_requested_ && target_ == Target::none && is_state_verifiable()) {
     is_backup_requested_ = false;
     backup_ = state_.create_backup_header();
+    start_verification(backup_verification_);
     target_ = Target::backup;
   }
   if (target_ == Target::backup) {
@@ -40,9 +72,9 @@ void SnapshotWriter::advance_backup() {
   }
 }
 
-std::optional<Backup> SnapshotWriter::take_backup(Tick verified_tick) {
+std::optional<Backup> SnapshotWriter::take_backup() {
   const bool is_complete =
-      backup_ && !is_backup_requested_ && target_ != Target::backup && backup_->tick <= verified_tick;
+      backup_ && !is_backup_requested_ && target_ != Target::backup && backup_verification_.has_passed();
   return is_complete ? std::exchange(backup_, std::nullopt) : std::nullopt;
 }
 

@@ -51,6 +51,8 @@ class ReplicatedStateMachine {
   /// the snapshot holds the state at its first part. restore_snapshot() abandons it. A call may append nothing.
   virtual bool append_snapshot_part(Bytes& output) = 0;
   virtual void restore_snapshot(ByteView snapshot) = 0;
+  /// Follows the last part. If it returns false, the snapshot is discarded.
+  [[nodiscard]] virtual bool is_snapshot_verified() const { return true; }
   /// It may be false for a bounded number of entries.
   [[nodiscard]] virtual bool can_start_snapshot() const { return true; }
   /// The interval between snapshots grows with it.

@@ -47,12 +47,17 @@ void EntryApplier::apply_entries(TimePoint now) {
     if (is_waiting) {
       break;
     }
+    const bool could_start_snapshot = state_machine_.can_start_snapshot();
     applied_position_ = log.get_position(applied_position_.index + 1);
     if (const EntryView entry = log.get_entry(applied_position_.index); entry.kind == EntryKind::command) {
       size += entry.data.size();
       state_machine_.apply_entry(now, entry.data);
     } else if (const std::optional<FoundingEntry> founding = decode_founding_entry(entry)) {
       state_machine_.apply_recovery(founding->predecessor_id);
+    }
+    // The next entry may end the only state in this batch at which a snapshot can start.
+    if (!could_start_snapshot && !partial_snapshot_ && is_snapshot_due()) {
+      break;
     }
   }
   deadline_ = applied_position_.index < last_index && !is_waiting ? now : never;
@@ -94,7 +99,7 @@ bool EntryApplier::advance_snapshot(TimePoint now) {
       !append_due_parts(*partial_snapshot_) || is_halted_) {
     return false;
   }
-  if (partial_snapshot_->is_obsolete) {
+  if (partial_snapshot_->is_obsolete || !state_machine_.is_snapshot_verified()) {
     partial_snapshot_.reset();
     return false;
   }

@@ -70,6 +70,7 @@ LogicState::SnapshotHeader LogicState::create_snapshot_header(bool is_backup) co
   writer(history_id_.earlier_restores, previous_epoch_end_tick_);
   if (format_version_ >= 9) {
     refused_joins_.save(writer);
+    backend_.outbox.save_lineage(writer);
   }
   header.end = std::move(fields);
   return header;
@@ -205,6 +206,7 @@ std::uint32_t LogicState::read_snapshot_header(WireReader& reader) {
   refused_joins_ = {};
   if (format_version_ >= 9) {
     refused_joins_.load(reader);
+    backend_.outbox.load_lineage(reader);
   }
   return version;
 }

@@ -12,13 +12,17 @@ inline constexpr TickCount checkpoint_tick_interval = 16;
 /// About one minute.
 inline constexpr std::size_t checkpoint_count_max = 256;
 
+[[nodiscard]] inline bool is_checkpoint(const LogicState& state) {
+  return state.get_tick().get_value() / checkpoint_tick_interval !=
+         state.get_previous_tick().get_value() / checkpoint_tick_interval;
+}
+
 /// The recent checkpoints that this replica has computed.
 class CheckpointHistory {
  public:
   /// Call it after each entry.
   void record_state(const LogicState& state) {
-    if (state.get_tick().get_value() / checkpoint_tick_interval !=
-        state.get_previous_tick().get_value() / checkpoint_tick_interval) {
+    if (is_checkpoint(state)) {
       checkpoints_.push_back({state.get_tick(), state.get_hash()});
       if (checkpoints_.size() > checkpoint_count_max) {
         checkpoints_.pop_front();
