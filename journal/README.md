@@ -120,6 +120,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [Local cluster, dashboard and report page](dashboard.md)
 - [Connecting a game's backend](backend.md)
 - [Final replies to a backend](final-replies.md)
+- [Where two histories of events part](event-lineage.md)
 - [Timelines](timelines.md)
 - [Fleets of edges](fleets.md)
 - [What an operator sees and can undo](operator-view.md)
