@@ -27,8 +27,15 @@ Nothing in them is secret, so no rule is exact: an imitation behind the padding 
 | Bound the index by the distance alone | 1 MB of earlier records admits 20,000 indexes, which a player can guess. |
 
 The scan skips the data of every entry that is still whole. That leaves the remainder of the one entry that each use of the file cut. There, an
-imitation counts only if its index continues the log within that remainder's size divided by 48. A player would have to predict, one reuse ahead, the
-entry at which the node stops and its offset. It would then make that one log suspect, and change no entry.
+imitation counts only if its index continues the log within that remainder's size divided by 48.
+
+That first seemed enough, since a player's entries are small. An independent model's test then filled entries of 120 KB through the backend, which
+admits 2,500 indexes and as many guesses, and all voters hold the same bytes. So behind 16 zeros, the scan now proceeds only if the very first entry continues the
+log, after no more entries than the zeros can hold. Requiring a hash chain of several records was rejected, since a backend can compute one.
+
+Two cases remain, both only in the last segment that an earlier release wrote, and neither changes an entry. An imitation makes a log suspect if it is that first
+entry and has guessed the segment and the index, or if a torn write has left no padding before it. And a disk that loses a synced write, and shows the padding
+and a reused file's bytes instead, counts as an old disk and not as a damaged one.
 
 Directly behind the last record, where a kill of 0.6.0 can have omitted the padding, an entry must continue the hash chain or replace uncommitted entries,
 and a header is invalid. An imitated term record at that very offset still raises the node's term, and logs from before 0.6.0 have no chain to check.

@@ -346,6 +346,29 @@ TEST_F(UntaggedSegment, opens_whole_over_imitations) {
   }
 }
 
+TEST_F(UntaggedSegment, opens_whole_over_a_large_entry_that_imitates_every_later_index) {
+  for (std::size_t skipped_size = 0; skipped_size < 100; ++skipped_size) {
+    file.assign(skipped_size, 1);
+    for (LogIndex count = 0; count < 2500; ++count) {
+      const LogIndex index = last_index + count % 500;
+      append_bytes(file, encode_log_record(9, EntryRecord{{term, index}, index, {term}}));
+    }
+    write_segment(9, last_index - first_index, [] { return Bytes{}; });
+    expect_whole_log();
+  }
+}
+
+TEST_F(UntaggedSegment, detects_an_erasure_from_the_start_of_a_record) {
+  for (std::size_t erased_size = append_padding_size; erased_size < 2 * sector_size; ++erased_size) {
+    const auto create_data = [] { return Bytes(30, 1); };
+    file.clear();
+    const std::size_t offset = write_segment(9, 10, create_data);
+    write_segment(9, last_index - first_index, create_data);
+    write_at(file, offset, Bytes(erased_size));
+    EXPECT_TRUE(load_file().has_lost_entries()) << "erased_size=" << erased_size;
+  }
+}
+
 TEST_F(UntaggedSegment, takes_no_imitation_in_place_of_its_padding) {
   write_segments(1);
   for (const Bytes& imitation : {encode_later_version(9), encode_log_record(9, SegmentHeader{{9, 9}}),

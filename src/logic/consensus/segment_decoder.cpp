@@ -139,10 +139,29 @@ class SegmentDecoder {
     return is_entry ? std::optional(record.previous.index) : std::nullopt;
   }
 
+  /// Returns whether the zeros after the valid records stand for erased ones: the first entry behind them continues the
+  /// log, after no more missing entries than they and one cut entry can hold. Otherwise they are the padding.
+  [[nodiscard]] bool are_records_erased() const {
+    const ByteView tail = file_.subspan(contents_.valid_size);
+    const auto zero_count = static_cast<std::size_t>(std::ranges::find_if(tail, std::identity{}) - tail.begin());
+    for (std::size_t offset = contents_.valid_size; (offset = find_marker(file_, offset)) < file_.size(); ++offset) {
+      const std::optional<RecordFrame> frame = read_record_frame(file_.subspan(offset));
+      if (const std::optional<LogIndex> index = frame ? read_previous_index(*frame) : std::nullopt) {
+        return *index >= last_index_ && *index - last_index_ <= zero_count / entry_record_size_min + 1 &&
+               frame->has_valid_checksum(number_);
+      }
+    }
+    return false;
+  }
+
   /// For the segments of releases up to 0.6.0. It skips the data of every entry that is still whole, and so reads and
   /// checksums each byte once. In the remainder of an overwritten entry, it accepts only an entry that continues the
   /// log, after no more missing entries than the gap can hold.
   void scan_untagged_records() {
+    if (contents_.valid_size != 0 && starts_with_padding(file_.subspan(contents_.valid_size)) &&
+        !are_records_erased()) {
+      return;
+    }
     std::size_t gap_offset = contents_.valid_size;
     for (std::size_t offset = gap_offset; (offset = find_marker(file_, offset)) < file_.size();) {
       const std::optional<RecordFrame> frame = read_record_frame(file_.subspan(offset));
