@@ -14,6 +14,8 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration backup_poll_interval = 50ms;
+/// The default timeout of `restore`.
+constexpr Duration conversion_retention = 5min;
 
 }  // namespace
 
@@ -62,15 +64,34 @@ void BackupService::start_restore(const RestoreOptions& options, const ByteRope&
   }
 }
 
+ByteRope BackupService::convert_backup(std::uint64_t restore_id, const Backup& backup, RulesVersion rules_version,
+                                       Tick tick) {
+  const std::scoped_lock lock(conversion_mutex_);
+  if (const auto last = conversion_.lock();
+      last && last->restore_id == restore_id && last->rules_version == rules_version) {
+    return last->file;
+  }
+  const auto call_rules = [this](const std::function<void()>& call) { complete_on_event_loop(local_node_, call); };
+  ByteRope file = encode_backup(migrate_backup(backup, game_, rules_version, tick, call_rules));
+  if (backup.rules_version < rules_version) {
+    const auto conversion = std::make_shared<const Conversion>(Conversion{restore_id, rules_version, file});
+    conversion_ = conversion;
+    asio::post(local_node_.io_context, [&io_context = local_node_.io_context, conversion] {
+      const auto timer = std::make_shared<asio::steady_timer>(io_context, conversion_retention);
+      timer->async_wait([timer, conversion](std::error_code) {});
+    });
+  }
+  return file;
+}
+
 bool BackupService::try_stage_restore(const RestoreOptions& options, const ByteRope& file) {
   const auto [rules_version, tick] = call_on_event_loop(local_node_, [this] {
     return std::pair(node_.get_replica_status().rules_version, node_.get_statistics().applied_tick);
   });
   Backup decoded = decode_backup(file);
   const Tick backup_tick = decoded.tick;
-  const auto call_rules = [this](const std::function<void()>& call) { complete_on_event_loop(local_node_, call); };
   RestoreRequest request{options.restore_id, options.is_staged,
-                         encode_backup(migrate_backup(decoded, game_, rules_version, tick, call_rules))};
+                         convert_backup(options.restore_id, decoded, rules_version, tick)};
   // The checks need only the snapshot's format, and the event loop would free the rest.
   decoded.snapshot = decoded.snapshot.copy_bytes(0, snapshot_prefix_size);
   // The event loop may still run the request after a timeout of this call.

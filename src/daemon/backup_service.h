@@ -25,8 +25,18 @@ class BackupService {
   void release_replaced_world(Tick tick, TimePoint deadline);
 
  private:
+  struct Conversion {
+    std::uint64_t restore_id = 0;
+    RulesVersion rules_version = 0;
+    ByteRope file;
+  };
+
   /// Returns false if the rules to which it has converted the backup are not those of the next entry.
   [[nodiscard]] bool try_stage_restore(const RestoreOptions& options, const ByteRope& file);
+  /// Returns the file for rules_version. A long migration can depose the leader, so the node keeps the result for its
+  /// next term: otherwise each leader would start again.
+  [[nodiscard]] ByteRope convert_backup(std::uint64_t restore_id, const Backup& backup, RulesVersion rules_version,
+                                        Tick tick);
   [[nodiscard]] ByteRope wait_for_backup(const std::function<std::optional<Backup>()>& get_backup);
 
   LocalNode& local_node_;
@@ -34,6 +44,8 @@ class BackupService {
   const Game& game_;
   EventLog& log_;
   std::mutex backup_mutex_;
+  std::mutex conversion_mutex_;
+  std::weak_ptr<const Conversion> conversion_;  ///< A timer owns it.
 };
 
 /// Runs request on the event loop. Throws InputError if node does not lead, or request returns a reason for a refusal.

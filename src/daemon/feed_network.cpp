@@ -50,8 +50,10 @@ void FeedNetwork::set_target(ConnectionId connection_id, const std::optional<Fee
           },
       .handle_telemetry = [this,
                            connection_id](ByteView message) { uploader_->handle_message(connection_id, message); },
-      .handle_partial_frame = [this,
-                               connection_id] { receiver_->handle_partial_message(Clock::now(), connection_id); }};
+      .handle_partial_frame =
+          [this, connection_id](double received_ratio) {
+            receiver_->handle_partial_message(Clock::now(), connection_id, received_ratio);
+          }};
   slot.dialer = std::make_shared<Dialer>(local_node_, target->id, target->address, std::move(callbacks));
   slot.dialer->start();
 }

@@ -62,12 +62,13 @@ class ConnectionTest : public testing::Test {
     client_node.emplace(files, node_id, client_cluster_name);
     client_network = EmulatedNetwork::attach_node(*client_node);
     client_node->idle_timeout = 1h;
-    const Dialer::Callbacks callbacks{[this](Connection& connection) { client.handle_open(connection); },
-                                      [this](ByteView message) { client.handle_message(*client.connection, message); },
-                                      [this](Connection&) { client.connection = nullptr; },
-                                      [this](const std::string& reason) { client.reasons.push_back(reason); },
-                                      [](ByteView) {},
-                                      [this] { ++client.partial_frame_count; }};
+    const Dialer::Callbacks callbacks{
+        [this](Connection& connection) { client.handle_open(connection); },
+        [this](ByteView message) { client.handle_message(*client.connection, message); },
+        [this](Connection&) { client.connection = nullptr; },
+        [this](const std::string& reason) { client.reasons.push_back(reason); },
+        [](ByteView) {},
+        [this](double ratio) { client.partial_frame_count += ratio > 0 && ratio < 1 ? 1 : 0; }};
     for (const std::string& host : hosts) {
       std::make_shared<Dialer>(*client_node, expected_id, fmt::format("{}:{}", host, listener->get_port()), callbacks)
           ->start();

@@ -114,6 +114,16 @@ class RulesTest(ProcessFixture):
         self.assertEqual([self.processes[node_id].poll() for node_id in (1, 2, 3)], [None] * 3)
         self.wait_for_one_world(1, 2, 3)
 
+    def test_a_restore_completes_although_its_migration_deposes_each_leader(self) -> None:
+        backup_path = self.directory / "world.backup"
+        self.run_command("backup", backup_path)
+        for node_id in (1, 2, 3):
+            self.wait_until_ready(1, 2, 3)
+            self.restart_node(node_id, "declared", TEST_MIGRATION_MS="800")
+        wait_until(lambda: "rules_version=2\n" in self.run_command("status", expected_statuses=(0, 1)))
+        self.wait_for_one_world(1, 2, 3)
+        self.run_command("restore", backup_path, "--timeout", TIMEOUT_S)
+
     def test_a_restore_is_refused_if_a_follower_has_dropped_the_backups_rules(self) -> None:
         backup_path = self.directory / "world.backup"
         self.run_command("backup", backup_path)

@@ -17,6 +17,7 @@ class SpareSnapshotTest : public testing::TestWithParam<int>, private MessageSen
     std::optional<Duration> ping_time;
     Tick pong_tick = 0;
     std::optional<FeedUpdate> snapshot;
+    TimePoint request_time;
     TimePoint snapshot_arrival_time = distant_past;
   };
 
@@ -42,6 +43,7 @@ class SpareSnapshotTest : public testing::TestWithParam<int>, private MessageSen
     if (request.subscription_id > std::exchange(connection.subscription_id, request.subscription_id)) {
       connection.snapshot = {
           .subscription_id = request.subscription_id, .tick = connection.pong_tick, .is_snapshot = true};
+      connection.request_time = now;
       connection.snapshot_arrival_time = now + snapshot_duration;
       ++subscription_count;
     }
@@ -50,7 +52,8 @@ class SpareSnapshotTest : public testing::TestWithParam<int>, private MessageSen
   void deliver_response(ConnectionId id, Connection& connection) {
     if (now < connection.snapshot_arrival_time) {
       if (is_link_slow) {
-        client.handle_partial_message(now, id);
+        const Duration duration = connection.snapshot_arrival_time - connection.request_time;
+        client.handle_partial_message(now, id, to_seconds(now - connection.request_time) / to_seconds(duration));
       }
       return;
     }
@@ -131,13 +134,26 @@ TEST_P(SpareSnapshotTest, slow_update_keeps_its_connection_active) {
 }
 
 TEST_P(SpareSnapshotTest, snapshot_that_stops_arriving_is_replaced) {
-  snapshot_duration = 1h;
+  snapshot_duration = 1200ms;
   is_link_slow = true;
   ASSERT_TRUE(run_until(3s, [&] { return subscription_count == 1; }));
-  ASSERT_FALSE(run_until(10s, [&] { return subscription_count > 1; }));
+  ASSERT_FALSE(run_until(1100ms, [&] { return subscription_count > 1; }));
+  for (auto& [id, connection] : connections) {
+    connection.snapshot_arrival_time = connection.snapshot ? never : connection.snapshot_arrival_time;
+  }
   snapshot_duration = {};
   is_link_slow = false;
   EXPECT_TRUE(run_until(1500ms, [&] { return client.get_active_connection().has_value(); }));
+}
+
+TEST_P(SpareSnapshotTest, snapshot_on_one_narrow_link_is_replaced_if_another_node_answers) {
+  snapshot_duration = 16s;
+  is_link_slow = true;
+  ASSERT_TRUE(run_until(3s, [&] { return subscription_count == 1; }));
+  snapshot_duration = {};
+  const bool has_other_node = GetParam() > 1;
+  EXPECT_TRUE(run_until(has_other_node ? 600ms : 16100ms, [&] { return client.get_active_connection().has_value(); }));
+  EXPECT_EQ(subscription_count, has_other_node ? 2 : 1);
 }
 
 TEST_P(SpareSnapshotTest, connection_without_a_snapshot_is_replaced) {

@@ -23,5 +23,5 @@ world would take the renumbered commands for applied. Empty placeholder commands
 
 **Cost.** Each event is stored a second time. Each restore of the database uses one of the 4,096 producer names.
 
-**Limit.** If the database returns to a backup while the world is in an older history too, and the world later returns to the newer one, the
+**Limits.** A database of the earlier example lacks the payloads of its events, so it lists those as lost, and an oversized command that it already holds must be edited. If the database returns to a backup while the world is in an older history too, and the world later returns to the newer one, the
 writer cannot tell that the world has other commands under its numbers.

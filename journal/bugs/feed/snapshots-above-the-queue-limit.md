@@ -11,10 +11,13 @@ messages, so it also abandoned a snapshot that took over 500 ms, and closed a sp
 
 **Fix.** No message counts more than 16 MiB against the queue's limit, so an edge that reads nothing is still disconnected after at most five.
 An edge accepts any frame size from a logic node. Snapshots are paced by their size too. The connection reports the bytes of an incomplete message,
-and the edge's timeouts count from the last of them.
+so a spare connection stays open while they arrive, and a snapshot continues past its timeout if it will end within the next attempt's.
+
+The first version never timed out a snapshot that was arriving. A new tester (a model) showed that one standby on a link of 400 kbit/s then froze an edge's
+players for 15 s, beside healthy nodes.
 
 **Tests.** `daemon.ConnectionTest.snapshots_above_the_queue_limit_arrive_with_the_messages_behind_them`, and `replica.*SpareSnapshotTest.*`, two of
 which were expected failures. Their fixture now reports the bytes of a slow transfer.
 
-**Cost.** An edge stays with a node whose snapshot arrives slowly, although another node might be faster. A snapshot is still one message, which
+**Cost.** A snapshot of over 1.5 s still restarts at another node, with a doubled timeout, since the edge cannot tell whose link is narrow. A snapshot is still one message, which
 the node builds on its event loop and the edge's players wait for.

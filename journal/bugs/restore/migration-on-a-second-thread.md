@@ -14,6 +14,9 @@ versions that it has read, so that no getter of the rules runs elsewhere either.
 A mutex around the rules was rejected: it stops the ticks as long, and a script interpreter may be bound to its thread. The event loop alone was
 rejected too: a migration that outlasts the election timeout deposes the leader, and its successor would start again.
 
+A new tester (a model) found exactly that in the remaining path: with a migration of 400 ms, a command without the rules timed out after 85 terms. A node
+now keeps its conversion for 5 minutes, so each voter converts at most once (`operations.test_a_restore_completes_although_its_migration_deposes_each_leader`).
+
 **Test.** `operations.test_a_backup_of_earlier_rules_is_converted_on_the_thread_of_the_rules`, whose rules abort on a second thread.
 
-**Cost.** The command holds the converted world in memory. A leader that converts applies no entry during `migrate_state()`.
+**Cost.** The command holds the converted world in memory. A leader that converts applies no entry during `migrate_state()`, which can cost one election per voter.

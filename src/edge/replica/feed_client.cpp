@@ -63,9 +63,9 @@ void FeedClient::handle_message(TimePoint now, ConnectionId connection_id, ByteV
   }
 }
 
-void FeedClient::handle_partial_message(TimePoint now, ConnectionId connection_id) {
+void FeedClient::handle_partial_message(TimePoint now, ConnectionId connection_id, double received_ratio) {
   if (std::optional<FeedConnection>& connection = connections_.at(connection_id)) {
-    connection->handle_partial_message(now);
+    connection->handle_partial_message(now, received_ratio);
   }
 }
 

@@ -60,8 +60,8 @@ class FeedClient {
   void handle_connect(TimePoint now, ConnectionId connection_id);
   void handle_disconnect(TimePoint now, ConnectionId connection_id);
   void handle_message(TimePoint now, ConnectionId connection_id, ByteView message);
-  /// More bytes of an incomplete message have arrived. The timeouts of a snapshot or a large update count from here.
-  void handle_partial_message(TimePoint now, ConnectionId connection_id);
+  /// More bytes of a snapshot or a large update have arrived, which now make up received_ratio of it.
+  void handle_partial_message(TimePoint now, ConnectionId connection_id, double received_ratio);
 
   /// Queues command for the next batch. It may be lost. A RenewCommand is repeated with this edge's registrations
   /// instead.

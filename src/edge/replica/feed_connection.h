@@ -20,6 +20,12 @@ class FeedConnection {
     Tick applied_tick = 0;
   };
 
+  /// The last part of an incomplete message.
+  struct Transfer {
+    TimePoint time = distant_past;
+    double received_ratio = 0;
+  };
+
   explicit FeedConnection(TimePoint now) : receive_time_(now) {}
 
   /// Requests a snapshot. A subscription_id of 0 ends the subscription.
@@ -27,7 +33,10 @@ class FeedConnection {
   [[nodiscard]] SubscriptionId get_subscription_id() const { return subscription_id_; }
   /// Returns false if pong is malformed.
   [[nodiscard]] bool handle_pong(TimePoint now, const FeedPong& pong);
-  void handle_partial_message(TimePoint now) { receive_time_ = progress_time_ = transfer_time_ = now; }
+  void handle_partial_message(TimePoint now, double received_ratio) {
+    receive_time_ = progress_time_ = now;
+    transfer_ = {now, received_ratio};
+  }
   /// Counts an update, valid or not, for the next acknowledgement.
   void count_update() { ++received_update_count_; }
   /// Returns false if update is malformed; the subscription is then unusable. Ignores an ended subscription's updates.
@@ -44,9 +53,8 @@ class FeedConnection {
   [[nodiscard]] const Answer& get_earlier_answer() const { return earlier_answer_; }
   [[nodiscard]] TimePoint get_first_pong_time() const { return first_pong_time_; }
   [[nodiscard]] TimePoint get_receive_time() const { return receive_time_; }
-  /// Returns when a part of an incomplete message last arrived.
-  [[nodiscard]] TimePoint get_transfer_time() const { return transfer_time_; }
-  /// Returns that time, or when the node last reported a higher applied tick.
+  [[nodiscard]] const Transfer& get_transfer() const { return transfer_; }
+  /// Returns that transfer's time, or when the node last reported a higher applied tick.
   [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
   /// Returns 0 before the first pong.
   [[nodiscard]] Duration get_path_delay() const;
@@ -68,7 +76,7 @@ class FeedConnection {
 
   TimePoint receive_time_;
   TimePoint progress_time_ = distant_past;
-  TimePoint transfer_time_ = distant_past;
+  Transfer transfer_;
   TimePoint request_time_ = distant_past;
   TimePoint ping_time_ = distant_past;
   TimePoint unanswered_ping_time_ = never;

@@ -27,7 +27,7 @@ constexpr int backoff_factor = 8;
 constexpr Duration backoff_min = 100ms;
 constexpr Duration backoff_max = 8s;
 constexpr Duration candidate_timeout_min = 500ms;
-/// Each timeout doubles the next one up to this, which must exceed the time to build any snapshot.
+/// Each timeout doubles the next one up to this, which must exceed the transmission time of any snapshot.
 constexpr Duration candidate_timeout_max = 128s;
 
 /// The edge returns to its preferred node when that has been healthy for one to two times this.
@@ -119,12 +119,13 @@ std::optional<SubscriptionId> FeedNodeSelector::get_pending_subscription_id(Time
 /// Returns true if the candidate has timed out, or else if the backoff has ended.
 bool FeedNodeSelector::is_attempt_due(TimePoint now) const {
   const Duration elapsed = now - candidate_start_time_;
-  if (candidate_id_ && !has_candidate_delivered_) {
-    // A snapshot that is arriving does not time out, since its successor would start from its first byte.
-    return std::min(elapsed, now - connections_[*candidate_id_]->get_transfer_time()) >= get_candidate_timeout();
-  }
   if (candidate_id_) {
-    return elapsed >= get_candidate_timeout();
+    const Duration timeout = get_candidate_timeout();
+    // Another node would start from the first byte, and get twice the timeout. A snapshot that ends by then continues.
+    const auto [transfer_time, ratio] = connections_[*candidate_id_]->get_transfer();
+    const bool is_ending =
+        !has_candidate_delivered_ && now - transfer_time < timeout && elapsed * (1 - ratio) <= 2 * timeout * ratio;
+    return elapsed >= timeout && !is_ending;
   }
   return elapsed >=
          (active_id_ ? std::clamp(backoff_factor * snapshot_duration_, backoff_min, backoff_max) : backoff_min);

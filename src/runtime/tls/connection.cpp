@@ -218,7 +218,7 @@ void Connection::finish_read(std::size_t size, const std::optional<std::string>&
   if (has_opened_ && size > 0) {
     receive_time_ = Clock::now();
     if (!received_plaintext_.empty() && socket_.is_open()) {
-      handler_->handle_partial_frame(*this);
+      handler_->handle_partial_frame(*this, get_received_ratio(received_plaintext_));
     }
   }
   if (size == read_buffer_.size()) {

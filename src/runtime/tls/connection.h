@@ -57,8 +57,8 @@ class ConnectionHandler {
   virtual ~ConnectionHandler() = default;
   virtual void handle_open(Connection& connection) = 0;
   virtual void handle_message(Connection& connection, ByteView message) = 0;
-  /// More bytes of a frame have arrived, and it is still incomplete.
-  virtual void handle_partial_frame(Connection& /*connection*/) {}
+  /// More bytes of a frame have arrived, which now make up received_ratio of it.
+  virtual void handle_partial_frame(Connection& /*connection*/, double /*received_ratio*/) {}
   /// Takes the payload of a FrameType::telemetry.
   virtual void handle_telemetry(Connection& /*connection*/, ByteView /*message*/) {}
   /// The last call for a connection, also if it never opened.

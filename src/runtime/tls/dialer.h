@@ -18,7 +18,7 @@ class Dialer final : public ConnectionHandler, public std::enable_shared_from_th
     /// Reports why a connection or an attempt ended, unless the reason equals the previous one.
     std::function<void(const std::string& reason)> handle_failure;
     std::function<void(ByteView message)> handle_telemetry = [](ByteView) {};
-    std::function<void()> handle_partial_frame = [] {};
+    std::function<void(double received_ratio)> handle_partial_frame = [](double) {};
   };
 
   /// Throws InputError if address is malformed.
@@ -35,7 +35,9 @@ class Dialer final : public ConnectionHandler, public std::enable_shared_from_th
   void handle_open(Connection& connection) override;
   void handle_message(Connection& connection, ByteView message) override;
   void handle_telemetry(Connection& /*connection*/, ByteView message) override { callbacks_.handle_telemetry(message); }
-  void handle_partial_frame(Connection& /*connection*/) override { callbacks_.handle_partial_frame(); }
+  void handle_partial_frame(Connection& /*connection*/, double received_ratio) override {
+    callbacks_.handle_partial_frame(received_ratio);
+  }
   void handle_close(Connection& connection, const std::string& reason) override;
 
   LocalNode& node_;

@@ -23,6 +23,14 @@ std::optional<ConnectionFrame> parse_frame(ByteView& input, std::size_t payload_
   return frame;
 }
 
+double get_received_ratio(ByteView input) {
+  WireReader reader(input);
+  std::uint32_t payload_size = 0;
+  reader(payload_size);
+  return reader.is_valid() ? static_cast<double>(input.size()) / static_cast<double>(frame_header_size + payload_size)
+                           : 0;
+}
+
 void SendQueue::push(FrameType type, Bytes payload) {
   byte_count_ += frame_header_size + payload.size();
   charged_byte_count_ += get_charged_size(payload.size());

@@ -25,6 +25,9 @@ struct ConnectionFrame {
 /// header announces more than payload_size_max bytes.
 [[nodiscard]] std::optional<ConnectionFrame> parse_frame(ByteView& input, std::size_t payload_size_max);
 
+/// Returns the share of an incomplete frame that input holds.
+[[nodiscard]] double get_received_ratio(ByteView input);
+
 /// Returns what a frame counts against the limit of a feed's queue. No payload counts more than the feed's flow control
 /// lets wait behind it, so that a snapshot of any size fits.
 constexpr std::size_t get_charged_size(std::size_t payload_size) {
