@@ -3,6 +3,7 @@
 #include "cli/config_option.h"
 #include "cli/decimal_options.h"
 #include "cli/down_nodes.h"
+#include "daemon/fleet_conditions.h"
 #include "daemon/key_usage.h"
 #include "daemon/keys.h"
 #include "daemon/node_conditions.h"
@@ -42,6 +43,11 @@ void reload_nodes(const ClusterConfig& file_config, std::int64_t expiry_min_unix
   if (!errors.empty()) {
     errors.push_back(fmt::format("Copy the .pem files of {} to those machines, and run `twinrender keys reload`.",
                                  config.keys_directory.string()));
+  }
+  for (const NodeReply<LogicStatus>& reply : logic_replies) {
+    if (const auto error = reply.status ? find_issuer_error(*reply.status, edge_replies) : std::nullopt) {
+      errors.push_back(*error);
+    }
   }
   // A machine that only renews certificates need not have the token keys.
   if (has_token_keys(config.keys_directory)) {

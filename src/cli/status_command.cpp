@@ -171,6 +171,7 @@ bool print_status(const ClusterConfig& file_config, const std::optional<std::str
   std::future<AddressReplies> addresses = std::async(std::launch::async, resolve_edge_addresses, std::cref(config));
   EdgeReplies edges = ClusterAdmin(config).query_edges();
   add_fleet_conditions(try_load_token_keys(config.keys_directory), edges);
+  add_issuer_conditions(edges, logic_nodes);
   add_address_conditions(addresses.get(), edges);
   const std::optional<LogicStatus> leader = find_leader(logic_nodes);
   // The leader may itself be a node that the configuration lacks.

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "daemon/key_usage.h"
 #include "daemon/keys.h"
 #include "protocol/errors.h"
@@ -61,6 +63,33 @@ void add_fleet_conditions(std::span<const TokenKey> token_keys, EdgeReplies& rep
   compare_stream_formats(edges);
   if (!token_keys.empty()) {
     compare_token_keys(token_keys, edges);
+  }
+}
+
+std::optional<std::string> find_issuer_error(const LogicStatus& node, const EdgeReplies& edges) {
+  const auto has_answered = [](const NodeReply<EdgeStatus>& edge) { return edge.status.has_value(); };
+  const auto accepts_key = [&](const NodeReply<EdgeStatus>& edge) {
+    return edge.status && std::ranges::count(edge.status->token_key_ids, node.issuing_key_id) > 0 &&
+           std::ranges::count(edge.status->token_key_fingerprints | std::views::values, node.issuing_key_fingerprint) >
+               0;
+  };
+  if (node.issuing_key_fingerprint.empty() || std::ranges::none_of(edges, has_answered) ||
+      std::ranges::any_of(edges, accepts_key)) {
+    return std::nullopt;
+  }
+  return fmt::format(
+      "logic node {} issues credentials with key {}, which the edges have retired or lack. Copy the current "
+      "token_keys.toml to every machine, and run `twinrender keys reload`",
+      node.id, node.issuing_key_id);
+}
+
+void add_issuer_conditions(const EdgeReplies& edges, LogicReplies& replies) {
+  for (NodeReply<LogicStatus>& reply : replies) {
+    if (const std::optional<std::string> error =
+            reply.status ? find_issuer_error(*reply.status, edges) : std::nullopt) {
+      reply.status->conditions.push_back({"unusable_issuing_key", *error, true});
+      reply.status->is_ready = false;
+    }
   }
 }
 

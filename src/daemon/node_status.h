@@ -57,6 +57,9 @@ struct LogicStatus {
   /// switched off ends its instance, so that session does not count.
   std::uint64_t orphaned_session_count = 0;
   std::uint64_t timeline_memory_bytes = 0;
+  /// The key with which the backend API issues credentials. The fingerprint is empty without either.
+  std::uint32_t issuing_key_id = 0;
+  std::string issuing_key_fingerprint;
 };
 
 /// The upper bounds of the freeze histograms. One more bucket holds the longer freezes.

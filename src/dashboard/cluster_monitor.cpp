@@ -122,6 +122,7 @@ void ClusterMonitor::update_snapshot(Duration reply_timeout) {
   add_discovered_edges(heartbeats_, directory_, config);
   EdgeReplies edge_replies = query_edges(config, Clock::now() + reply_timeout);
   add_fleet_conditions(try_load_token_keys(config.keys_directory), edge_replies);
+  add_issuer_conditions(edge_replies, logic_replies);
 
   ClusterSnapshot snapshot{.config = {cluster_, &cluster_->config}};
   if (!config.edges.empty()) {

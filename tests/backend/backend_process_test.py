@@ -4,6 +4,7 @@ import base64
 import http.client
 import json
 import re
+import shutil
 import signal
 import socket
 import ssl
@@ -194,6 +195,23 @@ class BackendProcessTest(BackendFixture):
         wait_for_login("77", "a", "b")
         self.start_fleet_edge("c", 0.02, TEST_COMPATIBILITY_IDS="78 78")
         wait_for_login("78", "b", "c")
+
+    def test_commands_report_a_node_that_issues_credentials_with_a_deleted_key(self) -> None:
+        self.start_cluster([1])
+        self.kill_processes(1)
+        shutil.copytree(self.keys_directory, self.cluster_directory / "outdated")
+        outdated_path = self.cluster_directory / "outdated.toml"
+        outdated_path.write_text(self.config_path.read_text().replace('"keys"', '"outdated"'))
+        self.start_process(1, "logic", "--id", 1, "--config", outdated_path)
+        self.wait_until_ready(1, *self.site_ids)
+        key_id = self.get_node_status(1)["issuing_key_id"]
+        self.run_command("keys", "rotate")
+        self.run_command("keys", "reload")
+        self.run_command("keys", "retire", key_id, "--force")
+        self.assertIn(f"with key {key_id}", self.run_command("keys", "reload", expected_statuses=(1,)))
+        self.assertIn("unusable_issuing_key", self.run_command("status", expected_statuses=(1,)))
+        shutil.copy(self.keys_directory / "token_keys.toml", self.cluster_directory / "outdated")
+        self.run_command("keys", "reload")
 
     def test_bad_requests_are_refused_with_their_cause_and_have_no_effect(self) -> None:
         self.start_cluster([1])
