@@ -20,6 +20,7 @@ void FrameEncoder::handle_update(const StreamUpdate& update) {
   signature_percent_ = update.signature_percent;
   signed_tick_ = signature_percent_ > 0 ? requested_tick_ : signed_tick_;
   has_client_surfaces_ = update.has_surfaces;
+  should_vary_folding_ = update.should_vary_folding;
   handle_feedback(update.feedback);
 }
 
@@ -30,6 +31,7 @@ void FrameEncoder::handle_second_request(const SecondRequest& request, const Fra
   signature_percent_ = first_encoder.signature_percent_;
   signed_tick_ = first_encoder.signed_tick_;
   has_client_surfaces_ = first_encoder.has_client_surfaces_;
+  should_vary_folding_ = first_encoder.should_vary_folding_;
   handle_feedback(request.feedback);
 }
 
@@ -51,7 +53,8 @@ MutableByteView FrameEncoder::encode_payload(TimePoint now, FrameHeader header, 
     const FrameFormat& format = context_.game.get_profile().frame_format;
     const bool is_signed = (!is_lossless || has_client_surfaces_) && has_signature(header.tick, signature_percent_);
     signature = compute_view_signatures({view_count_ == 1 ? format : get_stereo_format(format), view_count_},
-                                        frame.pixels, frame.cosmetic_mask, is_signed);
+                                        frame.pixels, frame.cosmetic_mask, is_signed,
+                                        should_vary_folding_ ? std::optional(header.tick.get_value()) : std::nullopt);
     needs_blend_masks_ = !frame.cosmetic_mask.empty() && !is_lossless && !has_client_surfaces_;
   }
   // A blackout drops updates and frames alike, and waiting for the client to report the loss would take a round trip.
@@ -76,7 +79,9 @@ MutableByteView FrameEncoder::encode_payload(TimePoint now, FrameHeader header, 
   if (header.is_second_rendering) {
     WireWriter{prefix}(header, signature);
   } else {
-    WireWriter{prefix}(header, get_status(), signature);
+    StreamStatus status = get_status();
+    status.can_vary_folding = !is_lossless || has_client_surfaces_;
+    WireWriter{prefix}(header, status, signature);
   }
   check_invariant(prefix.size() <= prefix_size_max, "prefix_size={} exceeds prefix_size_max={}", prefix.size(),
                   prefix_size_max);

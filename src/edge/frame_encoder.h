@@ -53,6 +53,7 @@ class FrameEncoder {
   bool is_loss_expected_ = false;
   bool should_send_checksum_ = false;
   bool has_client_surfaces_ = false;
+  bool should_vary_folding_ = false;
   CueSender cue_sender_;
 };
 

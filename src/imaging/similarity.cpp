@@ -93,6 +93,15 @@ LocatedScore find_ssim_min(ByteView source, ByteView twin, std::size_t width,
 }
 
 /// Weights each pixel by its opacity, so that transparent pixels do not dilute the mean.
+float compute_visible_mean(ByteView luma, ByteView alpha) {
+  if (alpha.empty()) {
+    return static_cast<float>(std::accumulate(luma.begin(), luma.end(), std::uint64_t{0})) / luma.size();
+  }
+  const auto sum = std::inner_product(alpha.begin(), alpha.end(), luma.begin(), std::int64_t{0});
+  return static_cast<float>(sum) /
+         std::max(std::accumulate(alpha.begin(), alpha.end(), std::int64_t{0}), std::int64_t{1});
+}
+
 float compute_visible_mean_difference(ByteView source, ByteView twin, ByteView alpha) {
   std::int64_t difference = 0;
   std::int64_t weight_sum = 0;
@@ -106,7 +115,7 @@ float compute_visible_mean_difference(ByteView source, ByteView twin, ByteView a
 }  // namespace
 
 bool SimilarityScores::meets_thresholds(const SimilarityThresholds& thresholds) const {
-  return mean_luma_difference <= thresholds.mean_luma_difference_max &&
+  return mean_luma_difference <= scale_luma_limit(thresholds.mean_luma_difference_max, mean_luma) &&
          block_luma_difference_max <= thresholds.block_luma_difference_max &&
          block_chroma_difference_max <= thresholds.block_chroma_difference_max &&
          window_ssim_min >= thresholds.window_ssim_min;
@@ -137,8 +146,13 @@ SimilarityScores compare_frames(const FrameFormat& format, ByteView source, Byte
                                                  find_difference_max<luma_block_size>(format, alpha));
   const LocatedScore worst_chroma = find_difference_max<chroma_block_size>(format, chroma);
   const LocatedScore worst_ssim = find_ssim_min(source_luma, twin, format.width, luma);
-  return {std::abs(mean_difference), worst_luma.value, worst_chroma.value,
-          worst_ssim.value,          std::nullopt,     {worst_luma.region, worst_chroma.region, worst_ssim.region}};
+  return {std::abs(mean_difference),
+          worst_luma.value,
+          worst_chroma.value,
+          worst_ssim.value,
+          std::nullopt,
+          {worst_luma.region, worst_chroma.region, worst_ssim.region},
+          compute_visible_mean(source_luma, weights)};
 }
 
 }  // namespace twinrender

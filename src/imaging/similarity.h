@@ -1,10 +1,20 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "imaging/cosmetic_mask.h"
 
 namespace twinrender {
+
+/// The default limit on the mean difference is 0.9% of this luma, just below a flicker that viewers detect.
+inline constexpr float reference_luma = 166;
+
+/// Returns the limit on the mean difference for a frame of mean_luma. A wrong exposure changes a darker frame less, so
+/// the limit falls in proportion, down to a luma of 64: below that, rounding dominates.
+[[nodiscard]] constexpr float scale_luma_limit(float mean_luma_difference_max, float mean_luma) {
+  return mean_luma_difference_max * std::clamp(mean_luma, 64.0F, reference_luma) / reference_luma;
+}
 
 /// Differences are absolute, in 8-bit levels. The defaults suit a lossless codec.
 struct SimilarityThresholds {
@@ -29,6 +39,7 @@ struct SimilarityScores {
   /// Set if signatures were compared. The blocks are then their cells, and window_ssim_min is NaN.
   std::optional<float> detail_ratio_max;
   ScoreRegions regions;
+  float mean_luma = reference_luma;  ///< Of the source.
 
   [[nodiscard]] bool meets_thresholds(const SimilarityThresholds& thresholds) const;
 };

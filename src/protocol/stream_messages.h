@@ -151,6 +151,8 @@ struct StreamUpdate {
   std::uint8_t state_lag_min = 0;
   /// The longest time by which the path has delayed a shard since the previous update, or 0 for ordinary jitter.
   std::uint8_t downlink_delay_ms = 0;
+  /// Asks for signatures that depend on the tick, since both edges of the overlap have StreamStatus::can_vary_folding.
+  bool should_vary_folding = false;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.send_time, self.role, self.timeline_id, self.clock_epoch, self.request, self.render_budget,
@@ -159,7 +161,7 @@ struct StreamUpdate {
           Compact(self.bitrate_kbit_per_s), self.should_send_checksum, self.should_send_pairs,
           Compact(self.pacing_kbit_per_s), self.signature_percent, self.is_path_long, self.loss_percent,
           self.has_surfaces, self.received_size, self.tail_loss_count, self.head_loss_count,
-          Compact(self.required_input_sequence), self.state_lag_min, self.downlink_delay_ms);
+          Compact(self.required_input_sequence), self.state_lag_min, self.downlink_delay_ms, self.should_vary_folding);
   }
   static constexpr std::size_t fixed_field_count = 22;
 };
@@ -300,6 +302,8 @@ struct StreamStatus {
   bool is_egress_limited = false;
   /// The StallSum of the edge process. Each pause counts with its excess over a tick.
   std::uint32_t stall_sum_ms = 0;
+  /// See compute_signature(). Only the frames of a stream that needs signatures state it.
+  bool can_vary_folding = false;
 
   [[nodiscard]] bool is_preparing() const { return phase == StreamPhase::loading || phase == StreamPhase::warming_up; }
 
@@ -311,7 +315,7 @@ struct StreamStatus {
           self.has_send_backlog, self.are_paths_long, Compact(self.lateness_ms), self.phase,
           Compact(self.ready_delay_ms), self.render_latency_ms, self.has_second_rendering,
           Compact(self.drain_remaining_ms), self.stored_report_sequence, self.received_size, self.pause_ms,
-          self.is_egress_limited, Compact(self.stall_sum_ms));
+          self.is_egress_limited, Compact(self.stall_sum_ms), self.can_vary_folding);
   }
   static constexpr std::size_t fixed_field_count = 20;
 };

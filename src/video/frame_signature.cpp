@@ -15,9 +15,21 @@ namespace {
 
 /// The first byte of a signature. The content of the last two kinds is a raw DEFLATE stream.
 enum class SignatureKind : std::uint8_t { folded, mask, mask_and_cells };
+/// From this value on, the first byte is that of a folded signature, and also its seed.
+constexpr std::uint8_t seed_min = 128;
+/// It is prime, so that frames at any regular interval get different seeds.
+constexpr std::uint8_t seed_count = 127;
+
+std::optional<std::uint8_t> find_seed(ByteView signature) {
+  return !signature.empty() && signature[0] >= seed_min ? std::optional(signature[0]) : std::nullopt;
+}
 
 bool has_kind(ByteView signature, SignatureKind kind) {
   return !signature.empty() && signature[0] == static_cast<std::uint8_t>(kind);
+}
+
+bool is_folded(ByteView signature) {
+  return has_kind(signature, SignatureKind::folded) || find_seed(signature);
 }
 
 std::size_t get_content_size(const FrameFormat& format, SignatureKind kind) {
@@ -69,16 +81,21 @@ CosmeticMask get_mask(const FrameFormat& format, ByteView content) {
 }  // namespace
 
 bool SignatureScores::meets_thresholds(const SignatureThresholds& thresholds) const {
-  return mean_luma_difference <= thresholds.mean_luma_difference_max &&
+  return mean_luma_difference <= scale_luma_limit(thresholds.mean_luma_difference_max, mean_luma) &&
          cell_luma_difference_max <= thresholds.cell_luma_difference_max &&
          cell_chroma_difference_max <= thresholds.cell_chroma_difference_max &&
          detail_ratio_max <= thresholds.detail_ratio_max;
 }
 
-SignatureScores create_signature_scores(float luma_offset, const LocatedScore& luma, const LocatedScore& chroma,
-                                        const LocatedScore& detail_ratio) {
-  return {std::abs(luma_offset), luma.value,  chroma.value,
-          detail_ratio.value,    luma_offset, {luma.region, chroma.region, detail_ratio.region}};
+SignatureScores create_signature_scores(float luma_offset, float mean_luma, const LocatedScore& luma,
+                                        const LocatedScore& chroma, const LocatedScore& detail_ratio) {
+  return {std::abs(luma_offset),
+          luma.value,
+          chroma.value,
+          detail_ratio.value,
+          luma_offset,
+          {luma.region, chroma.region, detail_ratio.region},
+          mean_luma};
 }
 
 std::size_t get_signature_size(const FrameFormat& format) {
@@ -90,10 +107,12 @@ std::size_t get_signature_size_max(const FrameFormat& format) {
                   1 + get_compressed_size_max(get_content_size(format, SignatureKind::mask_and_cells)));
 }
 
-Bytes compute_signature(const FrameFormat& format, ByteView frame, const CosmeticMask& mask) {
+Bytes compute_signature(const FrameFormat& format, ByteView frame, const CosmeticMask& mask,
+                        std::optional<api::Tick> tick) {
   if (!mask.is_supplied()) {
-    Bytes signature{static_cast<std::uint8_t>(SignatureKind::folded)};
-    append_folded_signature(format, frame, signature);
+    Bytes signature{tick ? static_cast<std::uint8_t>(seed_min + *tick % seed_count)
+                         : static_cast<std::uint8_t>(SignatureKind::folded)};
+    append_folded_signature(format, frame, find_seed(signature), signature);
     return signature;
   }
   Bytes content(mask.get_cells().begin(), mask.get_cells().end());
@@ -110,6 +129,10 @@ bool describes_pixels(ByteView signature) {
   return !signature.empty() && !has_kind(signature, SignatureKind::mask);
 }
 
+bool have_different_foldings(ByteView source, ByteView twin) {
+  return is_folded(source) && is_folded(twin) && source[0] != twin[0];
+}
+
 CosmeticMask read_mask(const FrameFormat& format, ByteView signature) {
   const SignatureKind kind = describes_pixels(signature) ? SignatureKind::mask_and_cells : SignatureKind::mask;
   return get_mask(format, decompress_content(format, signature, kind));
@@ -117,17 +140,15 @@ CosmeticMask read_mask(const FrameFormat& format, ByteView signature) {
 
 SignatureScores compare_signatures(const FrameFormat& format, ByteView source, ByteView twin,
                                    const DecodedPair& pictures) {
-  const auto is_folded = [&](ByteView signature) {
-    return has_kind(signature, SignatureKind::folded) && signature.size() == get_signature_size(format);
-  };
-  if (is_folded(source) && is_folded(twin)) {
-    return compare_folded_signatures(format, source.subspan(1), twin.subspan(1), pictures);
+  if (is_folded(source) && source.size() == get_signature_size(format) && twin.size() == source.size() &&
+      twin[0] == source[0]) {
+    return compare_folded_signatures(format, source.subspan(1), twin.subspan(1), find_seed(source), pictures);
   }
   const Bytes source_content = decompress_content(format, source, SignatureKind::mask_and_cells);
   const Bytes twin_content = decompress_content(format, twin, SignatureKind::mask_and_cells);
   if (source_content.empty() || twin_content.empty()) {
     const LocatedScore infinite{std::numeric_limits<float>::infinity(), get_frame_region(format)};
-    return create_signature_scores(infinite.value, infinite, infinite, infinite);
+    return create_signature_scores(infinite.value, reference_luma, infinite, infinite, infinite);
   }
   CosmeticMask mask = get_mask(format, source_content);
   mask.add_mask(get_mask(format, twin_content));

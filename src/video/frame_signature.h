@@ -23,11 +23,12 @@ struct SignatureScores {
   float detail_ratio_max = 1;
   float luma_offset = 0;  ///< The source's mean luma minus the twin's.
   ScoreRegions regions;
+  float mean_luma = reference_luma;  ///< Of the source.
 
   [[nodiscard]] bool meets_thresholds(const SignatureThresholds& thresholds) const;
 };
 
-[[nodiscard]] SignatureScores create_signature_scores(float luma_offset, const LocatedScore& luma,
+[[nodiscard]] SignatureScores create_signature_scores(float luma_offset, float mean_luma, const LocatedScore& luma,
                                                       const LocatedScore& chroma, const LocatedScore& detail_ratio);
 
 /// Both are empty if the client has no pixels.
@@ -40,11 +41,15 @@ struct DecodedPair {
 [[nodiscard]] std::size_t get_signature_size(const FrameFormat& format);
 /// Bounds every result of compute_signature() and encode_mask_signature().
 [[nodiscard]] std::size_t get_signature_size_max(const FrameFormat& format);
-[[nodiscard]] Bytes compute_signature(const FrameFormat& format, ByteView frame, const CosmeticMask& mask = {});
+/// Without a mask, each value sums cells that depend on tick, so that no two differences cancel in consecutive frames.
+[[nodiscard]] Bytes compute_signature(const FrameFormat& format, ByteView frame, const CosmeticMask& mask = {},
+                                      std::optional<api::Tick> tick = std::nullopt);
 /// Returns a signature that holds only mask, for a frame whose pixels need none. It is empty unless mask is supplied.
 [[nodiscard]] Bytes encode_mask_signature(const CosmeticMask& mask);
 /// False for no signature, or one of encode_mask_signature().
 [[nodiscard]] bool describes_pixels(ByteView signature);
+/// True if both sum their cells, but not the same ones.
+[[nodiscard]] bool have_different_foldings(ByteView source, ByteView twin);
 /// A malformed signature masks nothing.
 [[nodiscard]] CosmeticMask read_mask(const FrameFormat& format, ByteView signature);
 /// Compares the frames outside both masks. Every score is infinite unless both signatures are well-formed results of

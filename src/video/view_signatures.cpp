@@ -15,14 +15,14 @@ std::size_t get_signature_size_max(const FrameViews& views) {
 }
 
 Bytes compute_view_signatures(const FrameViews& views, ByteView frame, ByteView mask_pixels,
-                              bool should_describe_pixels) {
+                              bool should_describe_pixels, std::optional<api::Tick> tick) {
   const FrameFormat format = views.get_view_format();
   Bytes signatures;
   Bytes storage;
   for (std::size_t index = 0; index < views.count; ++index) {
     const CosmeticMask mask = CosmeticMask::create_from_pixels(format, views.get_rows(mask_pixels, index));
     const Bytes signature = should_describe_pixels
-                                ? compute_signature(format, views.extract_view(frame, index, storage), mask)
+                                ? compute_signature(format, views.extract_view(frame, index, storage), mask, tick)
                                 : encode_mask_signature(mask);
     if (index + 1 < views.count && !signature.empty()) {
       const auto size = static_cast<SignatureSize>(signature.size());

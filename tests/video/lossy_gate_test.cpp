@@ -66,6 +66,45 @@ TEST(FrameSignature, rejects_a_small_patch_at_every_alignment_and_frame_size) {
   }
 }
 
+TEST(FrameSignature, rejects_every_displacement_of_a_cell_within_six_frames) {
+  constexpr FrameFormat format{512, 288};
+  const Bytes background(format.get_frame_size(), 120);
+  const auto draw_object = [&](std::size_t cell_index) {
+    Bytes frame = background;
+    for (std::size_t row = 0; row < 8; ++row) {
+      std::fill_n(&frame[(cell_index / 64 * 8 + row) * format.width + cell_index % 64 * 8], 8, 160);
+    }
+    return frame;
+  };
+  const Bytes source = draw_object(0);
+  const auto is_hidden = [&](const Bytes& twin, std::optional<api::Tick> tick) {
+    return compare_signatures(format, compute_signature(format, source, {}, tick),
+                              compute_signature(format, twin, {}, tick))
+               .cell_luma_difference_max <= SignatureThresholds{}.cell_luma_difference_max;
+  };
+  int hidden_count = 0;
+  for (std::size_t cell_index = 1; cell_index < 64 * 36; ++cell_index) {
+    const Bytes twin = draw_object(cell_index);
+    hidden_count += is_hidden(twin, std::nullopt) ? 1 : 0;
+    const api::Tick step = 1 + cell_index % 3;
+    EXPECT_FALSE(std::ranges::all_of(std::array{0, 1, 2, 3, 4, 5}, [&](api::Tick index) {
+      return is_hidden(twin, cell_index + index * step);
+    })) << cell_index;
+  }
+  EXPECT_GT(hidden_count, 0) << "the fixed folding no longer shows the fault";
+  EXPECT_TRUE(is_hidden(source, 7));
+  EXPECT_TRUE(have_different_foldings(compute_signature(format, source, {}, 7), compute_signature(format, source)));
+}
+
+TEST(FrameSignature, rejects_a_wrong_exposure_of_a_dark_frame) {
+  constexpr FrameFormat format{640, 360};
+  const Bytes source = create_noise_frame(format, 1, 40, 80);
+  const Bytes twin = adjust_luma(format, source, 1.0225, 0);
+  EXPECT_FALSE(is_match(format, source, twin));
+  EXPECT_FALSE(compare_frames(format, source, twin).meets_thresholds({}));
+  EXPECT_TRUE(is_match(format, source, adjust_luma(format, source, 1.005, 0)));
+}
+
 TEST(FrameSignature, rejects_a_panel_at_every_difference_above_the_limit) {
   constexpr FrameFormat format{256, 144, true};
   const std::size_t luma_size = format.get_luma_size();

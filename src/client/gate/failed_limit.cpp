@@ -23,8 +23,8 @@ std::optional<GateFailure> find_failed_limit(const FrameFormat& format, const Si
     return std::nullopt;
   }
   return select_failure(
-      {{GateLimit::mean_luma_difference_max, thresholds.mean_luma_difference_max, scores.mean_luma_difference,
-        get_frame_region(format)},
+      {{GateLimit::mean_luma_difference_max, scale_luma_limit(thresholds.mean_luma_difference_max, scores.mean_luma),
+        scores.mean_luma_difference, get_frame_region(format)},
        {GateLimit::block_luma_difference_max, thresholds.block_luma_difference_max, scores.block_luma_difference_max,
         scores.regions.luma},
        {GateLimit::block_chroma_difference_max, thresholds.block_chroma_difference_max,
@@ -38,8 +38,8 @@ std::optional<GateFailure> find_failed_limit(const FrameFormat& format, const Si
     return std::nullopt;
   }
   return select_failure(
-      {{GateLimit::mean_luma_difference_max, thresholds.mean_luma_difference_max, scores.mean_luma_difference,
-        get_frame_region(format)},
+      {{GateLimit::mean_luma_difference_max, scale_luma_limit(thresholds.mean_luma_difference_max, scores.mean_luma),
+        scores.mean_luma_difference, get_frame_region(format)},
        {GateLimit::cell_luma_difference_max, thresholds.cell_luma_difference_max, scores.cell_luma_difference_max,
         scores.regions.luma},
        {GateLimit::cell_chroma_difference_max, thresholds.cell_chroma_difference_max, scores.cell_chroma_difference_max,

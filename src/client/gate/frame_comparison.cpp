@@ -37,7 +37,8 @@ class ViewPair {
   ViewPair& operator=(const ViewPair&) = delete;
 
   [[nodiscard]] bool has_signatures() const {
-    return describes_pixels(source_signature_) && describes_pixels(twin_signature_);
+    return describes_pixels(source_signature_) && describes_pixels(twin_signature_) &&
+           !have_different_foldings(source_signature_, twin_signature_);
   }
 
   /// Sets scores, and returns the limit that they or the masks miss.
@@ -46,9 +47,13 @@ class ViewPair {
     std::optional<GateFailure> failure;
     if (const auto* thresholds = std::get_if<SignatureThresholds>(&settings_.thresholds)) {
       const SignatureScores cells = compare_signatures(format, source_signature_, twin_signature_, pictures_);
-      scores = {cells.mean_luma_difference,       cells.cell_luma_difference_max,
-                cells.cell_chroma_difference_max, std::numeric_limits<float>::quiet_NaN(),
-                cells.detail_ratio_max,           cells.regions};
+      scores = {cells.mean_luma_difference,
+                cells.cell_luma_difference_max,
+                cells.cell_chroma_difference_max,
+                std::numeric_limits<float>::quiet_NaN(),
+                cells.detail_ratio_max,
+                cells.regions,
+                cells.mean_luma};
       failure = find_failed_limit(format, cells, *thresholds);
       luma_offset_ = cells.luma_offset;
     } else {
@@ -97,7 +102,10 @@ FrameRegion locate_region(const ComparisonSettings& settings, std::size_t view_i
 /// Replaces each score of worst by that of the view, if it is worse there.
 void merge_scores(const ComparisonSettings& settings, std::size_t view_index, const SimilarityScores& view,
                   SimilarityScores& worst) {
-  worst.mean_luma_difference = std::max(worst.mean_luma_difference, view.mean_luma_difference);
+  if (view.mean_luma_difference > worst.mean_luma_difference) {
+    worst.mean_luma_difference = view.mean_luma_difference;
+    worst.mean_luma = view.mean_luma;
+  }
   if (view.block_luma_difference_max > worst.block_luma_difference_max) {
     worst.block_luma_difference_max = view.block_luma_difference_max;
     worst.regions.luma = locate_region(settings, view_index, view.regions.luma);

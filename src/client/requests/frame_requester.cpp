@@ -197,8 +197,9 @@ void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
   const Stream* twin = attempts_.get_twin();
   if (attempts_.get_source() != nullptr && twin != nullptr && twin->get_first_frame()) {
     update.signature_percent = budget.signature_percent;
-    update.has_surfaces = context_.decoders.get_properties().has_surfaces;
+    update.should_vary_folding = attempts_.get_source()->can_vary_folding() && twin->can_vary_folding();
   }
+  update.has_surfaces = context_.decoders.get_properties().has_surfaces;
   std::size_t sent_size = 0;
   std::size_t input_size = 0;
   for (Stream* stream : attempts_.get_streams()) {

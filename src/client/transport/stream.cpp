@@ -150,6 +150,7 @@ void Stream::handle_decoder_progress() {
 
 std::optional<RoundTripSample> Stream::record_status(TimePoint arrival_time, const StreamStatus& status,
                                                      bool is_link_congested) {
+  can_vary_folding_ |= status.can_vary_folding;
   if (status.state_tick >= status_.state_tick) {
     status_ = status;
   }

@@ -117,6 +117,7 @@ class Stream {
   [[nodiscard]] const DecoderFeedback& get_feedback() const { return decode_queue_->get_feedback(); }
   /// Returns the latest status. Its state_tick is 0 before the first.
   [[nodiscard]] const StreamStatus& get_status() const { return status_; }
+  [[nodiscard]] bool can_vary_folding() const { return can_vary_folding_; }
   [[nodiscard]] const std::optional<StreamEnd>& get_end() const { return end_; }
   /// Returns the last time at which the stream delivered a datagram or was ahead of the requests.
   [[nodiscard]] TimePoint get_activity_time() const { return std::max(receive_time_, ahead_time_); }
@@ -158,6 +159,7 @@ class Stream {
   std::uint16_t delivered_size_ = 0;        ///< The highest StreamStatus::received_size.
   Duration echoed_time_ = Duration::min();  ///< The highest StreamStatus::echoed_time.
   StreamStatus status_;
+  bool can_vary_folding_ = false;  ///< Only the status of a frame states it.
   TimePoint receive_time_;
   TimePoint ahead_time_ = distant_past;
   std::optional<FirstFrame> first_frame_;

@@ -58,6 +58,7 @@ Bytes read_values(ByteView signature, std::size_t offset, const CellGrid& grid) 
 struct PlaneDifference {
   float mean = 0;  ///< Source minus twin.
   LocatedScore local;
+  float source_mean = 0;
 };
 
 /// As in a folded signature, the difference that is common to all cells counts only in the mean.
@@ -65,18 +66,22 @@ PlaneDifference compare_plane(const FrameFormat& format, ByteView source, ByteVi
                               ByteView weights) {
   const ByteView is_masked = mask.get_cells();
   std::int64_t sum = 0;
+  std::int64_t source_sum = 0;
   std::int64_t weight_sum = 0;
   for (std::size_t index = 0; index < source.size(); ++index) {
     const std::int64_t weight = is_masked[index] != 0 ? 0 : weights[index];
     sum += weight * (source[index] - twin[index]);
+    source_sum += weight * source[index];
     weight_sum += weight;
   }
-  const float mean = static_cast<float>(sum) / static_cast<float>(std::max<std::int64_t>(weight_sum, 1));
+  const auto divisor = static_cast<float>(std::max<std::int64_t>(weight_sum, 1));
+  const float mean = static_cast<float>(sum) / divisor;
   std::vector<float> differences(source.size());
   for (std::size_t index = 0; index < source.size(); ++index) {
     differences[index] = is_masked[index] != 0 ? 0 : source[index] - twin[index] - mean * weights[index] / opaque;
   }
-  return {mean, find_largest_difference(format, get_cell_grid(format), differences)};
+  return {mean, find_largest_difference(format, get_cell_grid(format), differences),
+          static_cast<float>(source_sum) / divisor};
 }
 
 LocatedScore compare_details(const FrameFormat& format, ByteView source, ByteView twin, const CosmeticMask& mask) {
@@ -141,7 +146,8 @@ SignatureScores compare_cell_signatures(const FrameFormat& format, ByteView sour
   const CellGrid fine_grid = get_fine_detail_grid(format);
   const std::size_t detail_offset = get_plane_count(format) * grid.get_cell_count();
   return create_signature_scores(
-      luma.mean, format.has_alpha ? select_greater(luma.local, get_largest_difference(alpha_plane_index)) : luma.local,
+      luma.mean, luma.source_mean,
+      format.has_alpha ? select_greater(luma.local, get_largest_difference(alpha_plane_index)) : luma.local,
       select_greater(get_largest_difference(1), get_largest_difference(2)),
       compare_details(format, read_values(source, detail_offset, fine_grid),
                       read_values(twin, detail_offset, fine_grid), mask));

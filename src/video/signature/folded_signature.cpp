@@ -4,6 +4,7 @@
 #include <bit>
 #include <cmath>
 #include <numeric>
+#include <random>
 
 #include "imaging/plane_sums.h"
 #include "video/signature/cell_grid.h"
@@ -48,12 +49,18 @@ std::uint16_t read_word(ByteView signature, std::size_t offset) {
 /// defect changes the value by its full amount, while a difference that is common to all cells cancels. The plane's
 /// mean detects that one.
 struct Folding {
-  Folding(std::size_t cell_count, std::size_t section_size)
-      : value_count(section_size / 2), part_count(std::bit_ceil(cell_count / value_count)) {}
+  /// The rotations put the cells of one value into different columns. Opposite changes of two such cells cancel, as
+  /// when an object is misplaced, so each seed has other rotations.
+  Folding(std::size_t cell_count, std::size_t section_size, std::optional<std::uint8_t> seed)
+      : value_count(section_size / 2), part_count(std::bit_ceil(cell_count / value_count)), rotations(part_count) {
+    std::minstd_rand random(seed.value_or(0) + 1);
+    for (std::size_t part = 0; part < part_count; ++part) {
+      rotations[part] = seed ? random() % value_count : part * 23;
+    }
+  }
 
-  /// The rotation puts the cells of one value into different columns.
   [[nodiscard]] std::size_t get_cell_index(std::size_t value_index, std::size_t part) const {
-    return part * value_count + (value_index + part * 23) % value_count;
+    return part * value_count + (value_index + rotations[part]) % value_count;
   }
   /// The signs cycle through all Walsh functions but the constant one, so no pattern of rows cancels in every value.
   [[nodiscard]] float get_sign(std::size_t value_index, std::size_t part) const {
@@ -62,11 +69,13 @@ struct Folding {
 
   std::size_t value_count;
   std::size_t part_count;
+  std::vector<std::size_t> rotations;
 };
 
 /// Appends section_size bytes.
-void append_folded_means(std::vector<float> means, std::size_t section_size, Bytes& signature) {
-  const Folding folding(means.size(), section_size);
+void append_folded_means(std::vector<float> means, std::size_t section_size, std::optional<std::uint8_t> seed,
+                         Bytes& signature) {
+  const Folding folding(means.size(), section_size, seed);
   const double plane_mean = std::reduce(means.begin(), means.end(), 0.0) / static_cast<double>(means.size());
   means.resize(folding.part_count * folding.value_count, static_cast<float>(plane_mean));
   for (std::size_t index = 0; index < folding.value_count; ++index) {
@@ -86,9 +95,10 @@ void append_mean(const std::vector<float>& means, const std::vector<float>& weig
 
 /// source and twin are the sections of one plane. The means are those of the decoded pictures, and may be empty.
 LocatedScore compare_folded_means(const FrameFormat& format, ByteView source, ByteView twin,
-                                  std::span<const float> source_means, std::span<const float> twin_means) {
+                                  std::optional<std::uint8_t> seed, std::span<const float> source_means,
+                                  std::span<const float> twin_means) {
   const CellGrid grid = get_cell_grid(format);
-  const Folding folding(grid.get_cell_count(), source.size());
+  const Folding folding(grid.get_cell_count(), source.size(), seed);
   // Each cell's difference, if it alone has changed its value.
   std::vector<float> differences(folding.part_count * folding.value_count);
   for (std::size_t index = 0; index < folding.value_count; ++index) {
@@ -126,7 +136,8 @@ std::size_t get_folded_signature_size(const FrameFormat& format) {
   return chroma_offset + get_section_size(format) * (format.has_alpha ? 3 : 2);
 }
 
-void append_folded_signature(const FrameFormat& format, ByteView frame, Bytes& signature) {
+void append_folded_signature(const FrameFormat& format, ByteView frame, std::optional<std::uint8_t> seed,
+                             Bytes& signature) {
   const std::size_t section_size = get_section_size(format);
   const std::vector<std::vector<float>> planes = compute_plane_means(format, frame, get_cell_grid(format));
   const std::vector<float> uniform(planes[0].size(), opaque);
@@ -137,16 +148,16 @@ void append_folded_signature(const FrameFormat& format, ByteView frame, Bytes& s
   append_mean(planes[2], opacities, signature);
   append_mean(opacities, uniform, signature);
   std::ranges::copy(compute_details(format, frame, detail_grid), std::back_inserter(signature));
-  append_folded_means(planes[1], section_size / 2, signature);
-  append_folded_means(planes[2], section_size / 2, signature);
-  append_folded_means(planes[0], section_size, signature);
+  append_folded_means(planes[1], section_size / 2, seed, signature);
+  append_folded_means(planes[2], section_size / 2, seed, signature);
+  append_folded_means(planes[0], section_size, seed, signature);
   if (format.has_alpha) {
-    append_folded_means(opacities, section_size, signature);
+    append_folded_means(opacities, section_size, seed, signature);
   }
 }
 
 SignatureScores compare_folded_signatures(const FrameFormat& format, ByteView source, ByteView twin,
-                                          const DecodedPair& pictures) {
+                                          std::optional<std::uint8_t> seed, const DecodedPair& pictures) {
   const auto compute_picture_means = [&](ByteView picture) {
     return picture.empty() ? std::vector<std::vector<float>>(4)
                            : compute_plane_means(format, picture, get_cell_grid(format));
@@ -154,7 +165,7 @@ SignatureScores compare_folded_signatures(const FrameFormat& format, ByteView so
   const auto source_means = compute_picture_means(pictures.source);
   const auto twin_means = compute_picture_means(pictures.twin);
   const auto compare_cells = [&](std::size_t plane_index, std::size_t offset, std::size_t size) {
-    return compare_folded_means(format, source.subspan(offset, size), twin.subspan(offset, size),
+    return compare_folded_means(format, source.subspan(offset, size), twin.subspan(offset, size), seed,
                                 source_means[plane_index], twin_means[plane_index]);
   };
   const auto subtract_means = [&](std::size_t plane_index) {
@@ -167,7 +178,7 @@ SignatureScores compare_folded_signatures(const FrameFormat& format, ByteView so
   const std::size_t size = get_section_size(format);
   const LocatedScore luma = compare_cells(0, chroma_offset + size, size);
   return create_signature_scores(
-      subtract_means(0),
+      subtract_means(0), read_word(source, 0) / 256.0F,
       format.has_alpha ? select_greater(luma, compare_plane(3, chroma_offset + 2 * size, size)) : luma,
       select_greater(compare_plane(1, chroma_offset, size / 2), compare_plane(2, chroma_offset + size / 2, size / 2)),
       compare_details(format, source, twin));
