@@ -11,9 +11,9 @@ namespace twinrender {
 inline constexpr float reference_luma = 166;
 
 /// Returns the limit on the mean difference for a frame of mean_luma. A wrong exposure changes a darker frame less, so
-/// the limit falls in proportion, down to a luma of 64: below that, rounding dominates.
+/// the limit falls in proportion, but not below the one level by which two renderers may round differently.
 [[nodiscard]] constexpr float scale_luma_limit(float mean_luma_difference_max, float mean_luma) {
-  return mean_luma_difference_max * std::clamp(mean_luma, 64.0F, reference_luma) / reference_luma;
+  return std::min(mean_luma_difference_max, std::max(mean_luma_difference_max * mean_luma / reference_luma, 1.0F));
 }
 
 /// Differences are absolute, in 8-bit levels. The defaults suit a lossless codec.

@@ -23,7 +23,8 @@ client of 0.6.0 knows only the fixed choice. The client therefore asks for the n
 twin's exposure still lacks up to 0.8% after its warm-up, and the two sites' gammas were almost the furthest apart that the stand-in game allows, in the
 same direction. The first pairs thus differed by 1.2 to 1.5 levels. No other of six pairs of sites passed a defective twin.
 
-**Fix.** Below a mean luma of 166, the limit falls in proportion, which makes the default 0.9%.
+**Fix.** Below a mean luma of 166, the limit falls in proportion, which makes the default 0.9%. It stops at one level: without that floor, two existing
+tests showed that a difference of rounding alone would cancel handovers in dark scenes. The table is from before the floor.
 
 Simulated, 30 stereo players between the two sites whose gammas differ most, one seed:
 
