@@ -13,6 +13,7 @@
 #include "daemon/keys.h"
 #include "daemon/own_address.h"
 #include "daemon/status_json.h"
+#include "logic/consensus/membership.h"
 #include "logic/consensus/survivor.h"
 #include "logic/state/format_migration.h"
 #include "runtime/file_disk.h"
@@ -95,10 +96,8 @@ class LogDirectory {
 /// Offers the log that the node has archived for the configured cluster, until it has copied that cluster's log.
 class LocalSurvivor final : public SurvivorHandle {
  public:
-  /// defect is a SurvivorLog::defect that the files cannot show.
-  LocalSurvivor(const ClusterConfig& cluster, const LogicConfig& node, std::string defect = "")
+  LocalSurvivor(const ClusterConfig& cluster, const LogicConfig& node)
       : cluster_name_(cluster.name),
-        defect_(std::move(defect)),
         path_(check_owner(node.data_directory)),
         archive_name_(format_archive_name(cluster.cluster_id)),
         directory_(node.id, path_) {
@@ -112,6 +111,15 @@ class LocalSurvivor final : public SurvivorHandle {
         std::filesystem::exists(path_ / archive_name_ / incarnation_file_name)) {
       archive_.emplace(node.id, path_ / archive_name_);
       defect_ = "was archived, and the node has no complete copy of the recovered one";
+    }
+  }
+
+  /// The log does not record a move, so it lists the address of the machine on which an old directory remains.
+  void check_for_move(const LogicConfig& node) {
+    const Member* listed = find_member(directory_.load_log().get_log().get_latest_members(), node.id);
+    if (listed != nullptr && listed->address != node.address && !is_own_host(node.address)) {
+      defect_ = fmt::format("may be left from the move to address={} (run `recover --serve {}` there)", node.address,
+                            node.id);
     }
   }
 
@@ -140,7 +148,7 @@ class LocalSurvivor final : public SurvivorHandle {
 
  private:
   std::string cluster_name_;
-  std::string defect_;
+  std::string defect_;  ///< A SurvivorLog::defect that the files cannot show.
   std::filesystem::path path_;
   std::string archive_name_;
   LogDirectory directory_;
@@ -189,13 +197,9 @@ std::unique_ptr<SurvivorHandle> open_survivor(const ClusterConfig& cluster, cons
     return survivor;
   } catch (const NodeUnavailableError& error) {
     if (std::filesystem::is_directory(node.data_directory)) {
-      return std::make_unique<LocalSurvivor>(
-          cluster, node,
-          is_own_host(node.address)
-              ? ""
-              : fmt::format("may be left from a move, since address={} is not this machine's (run "
-                            "`recover --serve {}` on the node's machine)",
-                            node.address, node.id));
+      auto survivor = std::make_unique<LocalSurvivor>(cluster, node);
+      survivor->check_for_move(node);
+      return survivor;
     }
     throw InputError(fmt::format(
         "node {0} is missing: {1}, and this machine has no {2}. Run `twinrender recover --serve {0}` on its machine, "

@@ -106,16 +106,18 @@ class Operator:
             self.cluster.stop_node(name, signal.SIGKILL)
 
     def crash_tier(self) -> None:
-        """All logic nodes crash, and one voter returns only after the others have resumed."""
+        """All logic nodes crash, and one voter returns 2 s after the others. Five or more voters resume without it."""
         late_name, *names = self.random.sample(self.cluster.voters, len(self.cluster.voters))
         names += self.cluster.learners
+        can_resume = len(self.cluster.voters) >= 5
         with self.injector.exclude_faults(), self.injector.record_fault("kill", [late_name]):
             with self.injector.record_fault("outage", names):
                 self.stop_logic_nodes()
                 time.sleep(self.random.uniform(0, 3))
                 for name in names:
                     self.cluster.start_node(name)
-            time.sleep(2)
+                time.sleep(0 if can_resume else 2)
+            time.sleep(2 if can_resume else 0)
             self.cluster.start_node(late_name)
 
     def recover_tier(self) -> None:
