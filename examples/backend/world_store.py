@@ -105,7 +105,7 @@ class CommandWriter:
                 "payloads": [base64.b64encode(payload).decode() for payload in payloads]})
         except ApiError as error:
             # Another writer of this database, or a return to an undone history, can be over 64 batches ahead.
-            if error.body.get("error") not in ("sequence_gap", "sequence_expired"):
+            if error.body.get("error") != "sequence_gap":
                 raise
             reply = error.body
         next_sequence = self.next_sequences[producer.name] = producer.sequence_offset + int(reply["next_sequence"])

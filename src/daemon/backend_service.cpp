@@ -126,7 +126,8 @@ void BackendService::submit_batch(const std::string& body, Response& response) {
     set_conflict(response, "sequence_conflict", "the producer has used these sequence numbers for other payloads",
                  position);
   } else if (result.error == BackendError::sequence_expired) {
-    set_conflict(response, "sequence_expired",
+    // The remedy is that of a gap, which every backend handles.
+    set_conflict(response, "sequence_gap",
                  fmt::format("the commands before next_sequence={} are applied, but the world can no longer compare "
                              "them with these payloads; submit the commands from there",
                              result.next_sequence),

@@ -107,7 +107,7 @@ class BackendProcessTest(BackendFixture):
         for sequence in range(1, 66):
             self.call_api("/v1/commands", create_batch(sequence, b"") | {"producer": "other"})
         expired_reply = self.call_api("/v1/commands", create_batch(1, b"") | {"producer": "other"}, 409)
-        self.assertEqual((expired_reply["error"], expired_reply["next_sequence"]), ("sequence_expired", 66))
+        self.assertEqual((expired_reply["error"], expired_reply["next_sequence"]), ("sequence_gap", 66))
         page = self.call_api("/v1/events?limit=5&wait_ms=10000")
         self.assertEqual([event["tick"] for event in page["events"]], reply["ticks"])
         self.call_api("/v1/events/acknowledge", {"cursor": page["cursor"]})

@@ -6,6 +6,8 @@
 
 **Cause.** The state kept one 64-bit hash per batch, which covers no part of it and collides for short payloads.
 
+A new error code for what cannot be compared stalled the backend of 0.6.0, as a new tester (a model) showed. The API therefore reports it as `sequence_gap`, whose remedy is the same.
+
 **Fix.** It keeps 16 bytes of each command's SHA-256, and refuses with `sequence_expired` what it cannot compare. A producer's name was also
 identified by its hash; a colliding name now takes the next free id. See [the design](../../final-replies.md).
 
