@@ -34,3 +34,29 @@ A log counts toward R only if nothing says that it has forgotten entries, and th
 | Mark an unfinished copy by a file that is removed afterwards | A removed file may reappear after a power loss, and a quorum of them would demand `recover`. |
 
 **Wrong guess.** We first took a majority for the logs of 0.5.2. That release removed one of four voters with two of the remaining three.
+
+## Evidence
+
+| Batch | Seeds | Failures |
+| --- | --- | --- |
+| Simulator with crashes inside replacements, three to six voters | 150 each from 7100001 | None |
+| The same, after the fixes of the pause detection | 150 each from 7200001 | 7200138 with three voters: [no loss, but a wait](bugs/consensus/dead-copy-source-of-three-voters.md). Fixed. |
+| `RandomMembership`, three to six voters | 1,000 each from 1001 | None |
+
+A fifth of the simulator's seeds has the new fault. `RandomMembership` also starts from logs of 0.5.2, and continues after each recovery that reports no loss. We undid each fix in turn:
+
+| Undone | Failed seeds of `RandomMembership`, of 240 | Of the simulator, of 200 | The model | Directed tests |
+| --- | --- | --- | --- | --- |
+| The old quorum in a removal | 9 | 4 | Loses | 2 |
+| The removed voter's vote | 0 | Not run | Not modelled | 2 |
+| All of four voters in the gate | 10 | 0 | Loses | 2 |
+| Logs of 0.5.2 in the gate | 2 | Has no such logs | Loses | 2 |
+| Logs of 0.5.2 in `recover` | 0 | Has no such logs | Loses | 1 |
+| All voters in the growth to four | 0 | Not run | Loses | 1 |
+| Fences and the configured id | 0 | Not run | Not modelled | 4 |
+| The stored defect | 0 | Not run | Not modelled | 2 |
+| The notice to absent voters | 0 | Not run | Not modelled | 1 |
+
+The model's exhaustive search of recoveries of five voters after an upgrade found no loss in 33,313,198 states; CI samples it. On real processes, a leader of this release removed a voter of 0.6.0
+beside a dead voter, also with only such followers. Seeds 9007463 and 9007592 of four voters now pass, because the gate's wait in them counts as an outage. That does not show the first one's late input to be fixed.
+One restart of four of five voters timed out at a load average of 190, before slow starts stopped counting as pauses. It is untraced, and seven repetitions passed.

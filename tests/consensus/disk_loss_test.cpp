@@ -28,6 +28,23 @@ TEST(DiskLoss, of_a_quorum_stops_the_cluster_until_a_recovery_that_announces_the
   EXPECT_TRUE(cluster.run_until([&] { return cluster.get_leader_id() != 0; }, 3s));
 }
 
+TEST(DiskLoss, of_one_of_three_voters_is_repaired_although_the_source_of_its_copy_dies) {
+  TestCluster cluster({.snapshot_size = 2'000'000});
+  cluster.run_for(5s);
+  const NodeId leader_id = cluster.get_leader_id();
+  const NodeId empty_id = leader_id % 3 + 1;
+  const NodeId other_id = empty_id % 3 + 1;
+  cluster.get_node(empty_id).ingress.time_per_byte = 200ns;
+  cluster.network.added_delays[{leader_id, other_id}] = 20ms;
+  cluster.restart_with_files(empty_id, {});
+  cluster.run_for(250ms);
+  const Consensus& consensus = *cluster.get_node(empty_id).consensus;
+  ASSERT_EQ(consensus.get_diagnostics(cluster.get_time()).gate_passage, GatePassage::all_voters);
+  ASSERT_FALSE(cluster.is_caught_up(empty_id));
+  cluster.stop_node(leader_id);
+  EXPECT_TRUE(cluster.wait_for_progress({empty_id, other_id}, 5s)) << cluster.describe_nodes();
+}
+
 /// Nodes 1 to 3 commit without node 4. Node 1 then loses its disk, and all stop once it has stored only the snapshot.
 class InterruptedCopy : public testing::Test {
  protected:

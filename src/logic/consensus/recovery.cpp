@@ -64,6 +64,7 @@ void Recovery::start_first_gate(TimePoint now) {
 void Recovery::restart_gate(TimePoint now) {
   copier_.reset();
   is_copy_required_ = false;
+  can_resume_copy_ = false;
   is_gate_required_ = true;
   has_advanced_term_ = false;
   gate_.emplace(now, context_);
@@ -147,6 +148,13 @@ bool Recovery::advance_phase(TimePoint now) {
       adopt_gate_result(now, *result);
     }
   }
+  if (gate_ && can_resume_copy_ && !gate_->has_announced_generation()) {
+    if (const NodeId holder_id = gate_->find_holder(recovery_position_); holder_id != 0) {
+      gate_.reset();
+      is_copy_required_ = true;
+      start_copy(now, holder_id, recovery_position_);
+    }
+  }
   if (copier_ && copier_->get_state() != LogCopier::State::running) {
     const bool has_finished = copier_->get_state() == LogCopier::State::finished;
     copier_.reset();
@@ -155,6 +163,7 @@ bool Recovery::advance_phase(TimePoint now) {
     }
     if (std::exchange(is_copy_required_, false) && !has_finished) {
       restart_gate(now);
+      can_resume_copy_ = can_vote_;
     }
   }
   if (resolver_ || gate_ || copier_) {

@@ -60,6 +60,8 @@ class Recovery {
   std::optional<LogCopier> copier_;
   /// The copy in progress is the one that the gate demands.
   bool is_copy_required_ = false;
+  /// Only that copy has failed, so the last passage still holds, and any holder of recovery_position_ can end gate_.
+  bool can_resume_copy_ = false;
   bool is_gate_required_ = true;
   bool can_vote_ = false;
   TimePoint promotion_deadline_ = distant_past;

@@ -391,6 +391,14 @@ std::vector<NodeId> RejoinGate::list_silent_voters() const {
   return ids;
 }
 
+NodeId RejoinGate::find_holder(LogPosition position) const {
+  const auto& [id, best] = get_best_reply();
+  return count_voters(best.members) < rollback_tolerant_voter_count_min && id != context_.settings.node_id &&
+                 best.last_position >= position && !is_contradicted(id)
+             ? id
+             : 0;
+}
+
 const std::pair<const NodeId, PositionReply>& RejoinGate::get_best_reply() const {
   return *std::ranges::max_element(replies_, {}, [](const auto& reply) { return reply.second.get_rank(); });
 }

@@ -63,6 +63,9 @@ class RejoinGate {
   [[nodiscard]] bool needs_recovery() const;
   /// See ConsensusDiagnostics::later_log_holder_ids.
   [[nodiscard]] std::vector<NodeId> list_later_log_holders() const;
+  /// Returns a peer whose log is at least as up-to-date as position, or 0. With four or more voters it returns 0, since
+  /// the gate then opens beside a dead one, and each further source of a snapshot discards what another has sent.
+  [[nodiscard]] NodeId find_holder(LogPosition position) const;
   [[nodiscard]] bool has_announced_generation() const { return announced_generation_.number != 0; }
   [[nodiscard]] bool has_found_log() const { return get_best_reply().second.last_position.index != 0; }
 
