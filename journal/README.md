@@ -11,6 +11,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [The similarity gate for lossy streams](lossy-gate.md)
 - [Warming a twin up](twin-warm-up.md)
 - [Site selection](site-selection.md)
+- [The lists of sites](site-lists.md)
 - [Several servers per site](sibling-servers.md)
 - [Position fixes](position-fixes.md)
 - [Thrashing](thrashing.md)

@@ -81,6 +81,9 @@ class Client::Implementation {
     deadline = now;
     outages.record_reply(now, *opened);
     freezes.record_reply(now, TimePoint(opened->reply.prefix.send_time), attempts.get_source());
+    if (!opened->reply.sites.empty()) {
+      context.merge_sites({.sites = std::move(opened->reply.sites)});
+    }
     attempts.handle_reply(now, opened->reply);
     // The source comes last, since the twin may displace it.
     for (const Stream* stream : {attempts.get_twin(), attempts.get_source()}) {

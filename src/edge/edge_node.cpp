@@ -137,6 +137,7 @@ bool EdgeNode::try_accept_pending_sites() {
     return false;
   }
   sites_ = std::exchange(pending_sites_, nullptr);
+  handshake_server_.set_sites(sites_);
   return true;
 }
 

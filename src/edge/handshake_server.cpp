@@ -5,6 +5,7 @@
 
 #include "protocol/errors.h"
 #include "protocol/incarnation_order.h"
+#include "protocol/site_listing.h"
 #include "protocol/wire.h"
 
 namespace twinrender {
@@ -29,6 +30,20 @@ bool has_recent_tick_time(const HandshakeRequest& request, const SiteStatus& sta
 bool has_recent_wall_clock(const HandshakeRequest& request, std::int64_t now_unix_s) {
   return request.renewal_clocks && request.renewal_clocks->unix_time_s > now_unix_s - cookie_lifetime / 1s &&
          request.renewal_clocks->unix_time_s < now_unix_s + cookie_lifetime / 1s;
+}
+
+/// Adds servers to reply while its encoding fits size_max.
+void add_referral(const SiteList& servers, std::uint64_t seed, std::size_t size_max, HandshakeReply& reply) {
+  static const std::size_t empty_size = encode_message(HandshakeReply{}).size();
+  // The length prefix of the list grows by less than two bytes.
+  std::size_t size = encode_message(reply).size();
+  for (SiteDescriptor& server : shuffle_servers(servers, seed)) {
+    size += encode_message(HandshakeReply{.sites = {server}}).size() - empty_size;
+    if (size + sizeof(std::uint16_t) > size_max) {
+      return;
+    }
+    reply.sites.push_back(std::move(server));
+  }
 }
 
 }  // namespace
@@ -135,15 +150,19 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Rout
     if (request->close) {
       if (const auto* refusal = reply.attach ? std::get_if<Refusal>(&reply.attach->decision) : nullptr;
           cookie_age && (refusal == nullptr || refusal->reason == AttemptReason::stale_request)) {
-        // Each probe renews the cookie, so a successor may have started before it, but not before the first attach.
-        request->close->predecessor_tick_max =
-            std::min(subtract_saturated(reply.status.state_tick, count_ticks(*cookie_age)),
-                     get_request_tick(request->close->incarnation_id));
+        // Each probe renews the cookie, so a successor may have started before it, but not before the connect.
+        // A client of release 0.6.0 states no tick of its connect.
+        Tick& tick_max = request->close->predecessor_tick_max;
+        tick_max = std::min(subtract_saturated(reply.status.state_tick, count_ticks(*cookie_age)),
+                            tick_max != 0 ? tick_max : get_request_tick(request->close->incarnation_id));
       }
       session_closer_.add_request(now, token.session_id, *request->close);
     }
     const Duration issue_time = now.time_since_epoch();
     reply.status.cookie = {issue_time, compute_address_cookie(cookie_secret_, source, token.session_id, issue_time)};
+    if (request->should_list_sites && sites_) {
+      add_referral(*sites_, random_.draw<std::uint64_t>(), plaintext.size(), reply);
+    }
   }
 
   send_reply(recent, routing_id, credentials, reply, plaintext.size());

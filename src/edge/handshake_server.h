@@ -38,6 +38,7 @@ class HandshakeServer {
 
   void set_token_keys(std::vector<TokenKey> token_keys) { token_keys_ = std::move(token_keys); }
   void set_wall_clock(std::int64_t now_unix_s) { now_unix_s_ = now_unix_s; }
+  void set_sites(std::shared_ptr<const SiteList> sites) { sites_ = std::move(sites); }
   void set_history_id(const HistoryId& history_id) { history_id_ = history_id; }
   /// Returns the renewals since the last call, of which a session gets one per session_renewal_interval.
   [[nodiscard]] std::vector<RenewCommand> take_renewals() { return std::exchange(renewals_, {}); }
@@ -81,6 +82,7 @@ class HandshakeServer {
   std::vector<RecentRequest> recent_requests_{1024};
   std::optional<std::int64_t> now_unix_s_;
   HistoryId history_id_;
+  std::shared_ptr<const SiteList> sites_;
   SessionCloser session_closer_;
   RestoreFreezeTracker restore_freezes_;
   RefusedJoinTracker refused_joins_;

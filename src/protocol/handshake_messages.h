@@ -6,6 +6,7 @@
 #include "protocol/handover.h"
 #include "protocol/history_id.h"
 #include "protocol/protocol_versions.h"
+#include "protocol/site.h"
 #include "protocol/tick_clock.h"
 #include "protocol/token.h"
 #include "protocol/wire.h"
@@ -18,6 +19,8 @@ inline constexpr ProtocolVersions client_protocol_versions{.min = 8, .max = 8};
 inline constexpr std::size_t handshake_plaintext_size = 199;
 /// An attach request is padded to this size, which has room for Admission::site_id.
 inline constexpr std::size_t attach_plaintext_size = handshake_plaintext_size + site_id_size_max + 5;
+/// A request for sites is padded to this size, which nearly fills a datagram.
+inline constexpr std::size_t referral_plaintext_size = 1100;
 
 struct AddressCookie {
   Duration issue_time{};
@@ -111,10 +114,11 @@ struct HandshakeRequest {
   std::optional<std::uint32_t> rollback_missed_count;
   ProtocolVersion version_min = client_protocol_versions.min;
   std::optional<RenewalClocks> renewal_clocks;
+  bool should_list_sites = false;  ///< See HandshakeReply::sites.
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.prefix, self.attach, self.overflow, self.renewal_cookie, self.close, self.rollback_missed_count,
-          self.version_min, self.renewal_clocks);
+          self.version_min, self.renewal_clocks, self.should_list_sites);
   }
   static constexpr std::size_t fixed_field_count = 1;
 };
@@ -214,8 +218,10 @@ struct HandshakeReply {
   SiteStatus status;
   /// Absent for a probe, and for a request with an invalid cookie, which the client repeats with status.cookie.
   std::optional<AttachReply> attach;
+  /// The referral that should_list_sites asks for: a random sample of the edge's list, as large as the request allows.
+  SiteList sites;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.prefix, self.status, self.attach); }
+  static void visit_fields(auto& self, auto& visit) { visit(self.prefix, self.status, self.attach, self.sites); }
   static constexpr std::size_t fixed_field_count = 1;
 };
 template <>

@@ -23,20 +23,6 @@ bool drain_first_site(SimulatedCluster& cluster) {
   return cluster.run_until([&] { return edge.get_statistics().instance_count == 0; }, 10s);
 }
 
-TEST(Drain, reaches_a_neighbor_with_a_round_trip_of_180_ms) {
-  const auto drain_to_neighbor = [](double delay_ms) {
-    Scenario scenario = create_standing_scenario(20);
-    scenario.link_events = {
-        {0, 20, std::nullopt, std::vector<std::size_t>{1}, {{&LinkParameters::base_delay_ms, delay_ms}}}};
-    SimulatedCluster cluster = start_cluster(scenario);
-    cluster.advance_time(3s);
-    return drain_first_site(cluster);
-  };
-  ASSERT_TRUE(drain_to_neighbor(50));
-  const bool is_empty = drain_to_neighbor(90);
-  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(is_empty));
-}
-
 TEST(Drain, moves_a_handle_that_has_never_displayed_a_frame) {
   const auto drain_paused_display = [](Duration display_time) {
     SimulatedCluster cluster = start_cluster(create_standing_scenario(20));

@@ -22,18 +22,6 @@ class SlowRenderers : public EngineFixture {
   }
 };
 
-TEST_F(SlowRenderers, join_completes_beside_a_second_edge_if_the_first_frame_takes_500_ms) {
-  const auto measure_joined_frame_rate = [&](std::size_t site_count) {
-    set_latencies(500ms, 0ms);
-    start_with_players(site_count, 1);
-    cluster->advance_time(8s);
-    return measure_frame_rate();
-  };
-  ASSERT_NEAR(measure_joined_frame_rate(1), ticks_per_second, 1);
-  const double frame_rate = measure_joined_frame_rate(2);
-  EXPECT_KNOWN_FAILURE(EXPECT_NEAR(frame_rate, ticks_per_second, 1));
-}
-
 TEST_F(SlowRenderers, fast_first_frame_does_not_throttle_independent_renderers) {
   constexpr std::int64_t player_count = 8;
   const auto count_full_rate_players = [&](Duration first_latency) {

@@ -210,6 +210,19 @@ TEST(Recovery, uses_a_draining_edge_only_for_lack_of_another) {
   EXPECT_TRUE(cluster.run_until_served_by("p1", "s1", 15s));
 }
 
+TEST(Drain, reaches_a_neighbor_whose_round_trip_is_200_ms_longer) {
+  Scenario scenario = create_street(2, 20);
+  add_player(scenario, 0, 0);
+  scenario.link_events.push_back({.start_s = 0,
+                                  .end_s = 20,
+                                  .site_indexes = std::vector<std::size_t>{1},
+                                  .overrides = {{&LinkParameters::base_delay_ms, 103}}});
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(3s);
+  cluster.get_site("s1").get_node().start_drain(100);
+  EXPECT_TRUE(cluster.run_until_phase("p1", HandoverPhase::warming, 8s));
+}
+
 /// Returns a cluster whose player stands at s1, with a round trip of twice delay_ms.
 std::unique_ptr<SimulatedCluster> start_long_path(double delay_ms, FrameLog& log) {
   Scenario scenario = create_street(2, 20);

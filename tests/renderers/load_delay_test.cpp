@@ -127,6 +127,23 @@ TEST_F(LoadDelayTest, a_recovery_replaces_such_a_renderer_of_the_only_edge_withi
   EXPECT_THAT(next_step_times, testing::IsEmpty());
 }
 
+TEST_F(LoadDelayTest, a_first_frame_that_is_slow_on_every_edge_is_awaited_at_the_second) {
+  spare_counts = {8, 8, 8};
+  start_with_players(3, 1);
+  cluster->get_site("s1").crash();
+  const std::uint64_t admission_count = count_admissions();
+  // Each attempt's first frame takes 600 ms.
+  EXPECT_TRUE(cluster->run_until(
+      [&, count = admission_count]() mutable {
+        if (std::exchange(count, count_admissions()) != count_admissions()) {
+          next_step_times[RendererStep::frame] = 600ms;
+        }
+        return cluster->get_player("p1").get_status().serving_site_id != "s1";
+      },
+      2s));
+  EXPECT_EQ(count_admissions(), admission_count + 2);
+}
+
 TEST_F(LoadDelayTest, a_join_leaves_a_ready_renderer_that_hangs_in_its_first_frame) {
   spare_counts = {4, 4};
   Scenario scenario = create_street(2, 20);

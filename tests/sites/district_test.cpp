@@ -66,6 +66,46 @@ INSTANTIATE_TEST_SUITE_P(Faults, FailedDistrict,
                          testing::Combine(testing::Values(25, 100),
                                           testing::Values(DistrictFault::crash, DistrictFault::feed_loss)));
 
+TEST(FailedDistrictOfAFullCity, is_left_within_2_s_for_sites_that_its_players_have_not_heard_of) {
+  Scenario scenario = create_city(create_uneven_city(300, 1), 5);
+  for (std::size_t index = 0; index < scenario.sites.size(); ++index) {
+    scenario.sites[index].max_sessions = index < 100 ? 10 : 1;
+  }
+  for (std::size_t index = 0; index < 190; ++index) {
+    add_resident(scenario, index % 100);
+  }
+  SimulatedCluster cluster(scenario, get_tiny_game(), {.state_check_interval = 60});
+  cluster.advance_time(1500ms);
+  std::ranges::for_each(std::span(cluster.get_sites()).first(100), &SimulatedEdge::crash);
+  EXPECT_TRUE(run_until_served_outside(cluster, 0, 100, 2s));
+  RecordProperty("duration_ms", static_cast<int>((cluster.get_time() - 1500ms) / 1ms));
+}
+
+TEST(FullDistrict, sends_joins_beyond_its_100_sites_within_2_s) {
+  Scenario scenario = create_city(create_uneven_city(300, 2), 5);
+  for (std::size_t index = 0; index < scenario.sites.size(); ++index) {
+    scenario.sites[index].max_sessions = 1;
+  }
+  for (std::size_t index = 0; index < 250; ++index) {
+    add_resident(scenario, index < 100 ? index : index % 10, index < 100 ? 0 : 1.5);
+  }
+  SimulatedCluster cluster(scenario, get_tiny_game(), {.state_check_interval = 60});
+  cluster.advance_time(1500ms);
+  EXPECT_TRUE(run_until_served_outside(cluster, 0, 0, 2s));
+  RecordProperty("duration_ms", static_cast<int>((cluster.get_time() - 1500ms) / 1ms));
+}
+
+TEST(DisplacedPlayer, moves_to_the_nearest_site_beyond_its_failed_district) {
+  Scenario scenario = create_street(23, 60);
+  add_player(scenario, 0, 0);
+  SimulatedCluster cluster(scenario, get_tiny_game(), {.state_check_interval = 60});
+  cluster.advance_time(2s);
+  std::ranges::for_each(std::span(cluster.get_sites()).first(22), &SimulatedEdge::crash);
+  ASSERT_TRUE(cluster.run_until_served_by("p1", "s23", 2s));
+  cluster.get_site("s20").start();
+  EXPECT_TRUE(cluster.run_until_served_by("p1", "s20", 50s));
+}
+
 TEST(DenseDistrict, makes_no_rider_overdue_who_leaves_it) {
   std::vector<PlanePosition> positions{{500, 0}, {0, 700}, {-900, -100}};
   for (int row = -3; row <= 3; ++row) {

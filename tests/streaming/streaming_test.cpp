@@ -92,8 +92,8 @@ TEST(TileStream, frames_that_overflow_the_queue_of_the_radio_move_nobody) {
 }
 
 /// s1 begins to lose most shards on radios with a varying delay, and s2 loses all for neighbor_fault_duration. Returns
-/// the number of players that s2 does not serve 2 s after that.
-std::ptrdiff_t count_players_left_on_lossy_edge(Duration neighbor_fault_duration) {
+/// the number of players that s2 does not serve at timeout after that.
+std::ptrdiff_t count_players_left_on_lossy_edge(Duration neighbor_fault_duration, Duration timeout = 2s) {
   Scenario scenario = create_street(2, 16);
   scenario.codec_name = "tile";
   scenario.link.jitter_ms = 40;
@@ -106,13 +106,17 @@ std::ptrdiff_t count_players_left_on_lossy_edge(Duration neighbor_fault_duration
     return parse_datagram_header(datagram.data).value().type != DatagramType::downlink ||
            (datagram.site_index == 0 ? random.draw_bernoulli(0.2) : cluster.get_time() >= 5s + neighbor_fault_duration);
   });
-  cluster.advance_time(neighbor_fault_duration + 2s);
+  cluster.advance_time(neighbor_fault_duration + timeout);
   return std::ranges::count_if(cluster.get_players(),
                                [](const auto& player) { return player->get_status().serving_site_id != "s2"; });
 }
 
 TEST(TileStream, leaves_an_edge_that_loses_most_shards_on_a_radio_with_a_varying_delay) {
   EXPECT_EQ(count_players_left_on_lossy_edge(0s), 0);
+}
+
+TEST(TileStream, leaves_such_an_edge_within_7_s_after_a_failed_attempt) {
+  EXPECT_EQ(count_players_left_on_lossy_edge(3s, 7s), 0);
 }
 
 TEST(TileStream, known_issue_leaves_such_an_edge_after_a_failed_attempt) {

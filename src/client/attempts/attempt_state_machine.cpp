@@ -17,6 +17,8 @@ namespace {
 using namespace attempt_state;
 
 constexpr int late_replacement_count_max = 3;
+/// The wait for a first frame then exceeds preparation_margin.
+constexpr int slow_first_frame_count_max = 3;
 /// A queue on the radio passes a frame of either stream now and then, but not this many of one and none of the other.
 constexpr int starvation_frame_count_min = 4;
 constexpr Duration matching_timeout = get_tick_duration(180);
@@ -50,7 +52,12 @@ void AttemptStateMachine::handle_reply(TimePoint now, const HandshakeReply& repl
   receive_time_ = now;
   const Candidate* candidate = search_ ? search_->handle_reply(now, reply) : nullptr;
   if (auto* probing = std::get_if<Probing>(&state_); probing != nullptr && candidate == nullptr) {
+    const bool had_reply = probing->probe.has_reply();
     candidate = probing->probe.handle_reply(now, reply);
+    if (!had_reply && probing->probe.has_reply()) {
+      // A slow first reply is measured again.
+      probing->deadline = std::max(probing->deadline, now + long_round_trip + silence_timeout);
+    }
   }
   if (candidate != nullptr) {
     record_probe_result(now, *candidate, now - TimePoint(reply.prefix.send_time));
@@ -73,9 +80,12 @@ void AttemptStateMachine::record_probe_result(TimePoint now, const Candidate& se
   }
   if (source_) {
     detector_.get_silence().record_probe_reply(now, round_trip, server.site.id == source_->get_site().id);
-    // Jitter looks like a queue, and only an attempt tells them apart.
+    // Jitter looks like a queue, and only an attempt tells them apart. Another one needs a link that is too wide for
+    // the frames to fill a queue.
     const bool has_recent_attempt = now - starvation_attempt_time_ < damping_window;
-    const bool is_trial_due = search_ && search_->is_prolonged(now) && !has_recent_attempt;
+    const bool is_trial_due =
+        search_ && search_->is_prolonged(now) &&
+        (!has_recent_attempt || (search_->is_last_attempt_due(now) && !context_.link.get_estimate().is_narrow));
     if (has_recent_attempt) {
       witness_queues_.compare_with_source(now, server.site.id, round_trip, source_->get_round_trip(),
                                           context_.link.get_estimate().excess_delay);
@@ -203,6 +213,7 @@ void AttemptStateMachine::update_search(TimePoint now) {
     search_.reset();
     late_replacement_count_ = 0;
     silent_replacement_count_ = 0;
+    slow_first_frame_count_ = 0;
     if (source_) {
       context_.exclude_unlisted_sites(source_->get_site().id);
     }
@@ -344,6 +355,9 @@ void AttemptStateMachine::advance_from(TimePoint now, Replacing& state) {
   } else if (!is_replacing_source() || (is_display_paused(now) && attempt_->twin->get_first_frame())) {
     enter_twin_state(now);
   } else if (const Candidate* destination = find_faster_destination(now)) {
+    if (attempt_->twin->get_status().phase == StreamPhase::warming_up) {
+      slow_first_frame_count_ = std::min(slow_first_frame_count_ + 1, slow_first_frame_count_max);
+    }
     // As after a refusal, the server gets no penalty. Its renderer enters its pool.
     fail_attempt(now, AttemptReason::twin_late, reply_timeout);
     start_attempt(now, search_->get_kind(), *destination);
@@ -384,10 +398,15 @@ const Candidate* AttemptStateMachine::find_faster_destination(TimePoint now) {
   }
   // A load that is late is expected to take as long again.
   const Duration ready_delay = std::max<Duration>(status.ready_delay_ms * 1ms, now - attempt_->preparation->ready_time);
-  // A renderer that hangs in its first frame is left for another of its own server, if none else has been found.
   if (status.phase == StreamPhase::warming_up) {
     attempt_->warm_up_time = std::min(attempt_->warm_up_time, now);
   }
+  // A first frame may be as slow on every server, so each one that has been left quadruples the wait for the next.
+  if (status.phase == StreamPhase::warming_up && slow_first_frame_count_ > 0 &&
+      now - attempt_->warm_up_time < load_delay_tolerance * (1 << (2 * slow_first_frame_count_))) {
+    return nullptr;
+  }
+  // A renderer that hangs in its first frame is left for another of its own server, if none else has been found.
   const bool may_repeat = now - recovery_deadline / 2 > attempt_->warm_up_time && search_->is_last_attempt_due(now) &&
                           !search_->is_last_attempt_due(attempt_->start_time);
   return search_->find_faster_server(now,

@@ -177,6 +177,8 @@ class AttemptStateMachine {
   int late_replacement_count_ = 0;
   /// The attempts of this search whose destination fell silent.
   int silent_replacement_count_ = 0;
+  /// The twins of this search that have been left while their renderer worked on its first frame.
+  int slow_first_frame_count_ = 0;
   bool was_admitted_ = false;
   Tick first_state_tick_ = 0;                         ///< See CloseRequest.
   TimePoint starvation_attempt_time_ = distant_past;  ///< Of the last attempt to replace a starved source.

@@ -49,7 +49,8 @@ void send_handshake(TimePoint now, ClientContext& context, const Candidate& dest
   for (const auto& [address, tag] : context.addresses.select_routes(now, destination.site, destination.tag)) {
     request.prefix = {.tag = tag, .send_time = now.time_since_epoch()};
     Bytes plaintext = encode_message(request);
-    plaintext.resize(std::max(plaintext.size(), request.attach ? attach_plaintext_size : handshake_plaintext_size));
+    const std::size_t probe_size = request.should_list_sites ? referral_plaintext_size : handshake_plaintext_size;
+    plaintext.resize(std::max(plaintext.size(), request.attach ? attach_plaintext_size : probe_size));
     context.sender.send_datagram(address, seal_handshake(DatagramType::handshake_request, context.settings.credentials,
                                                          plaintext, context.random, context.draw_routing_id()));
   }

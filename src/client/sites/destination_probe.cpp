@@ -17,7 +17,8 @@ DestinationProbe::DestinationProbe(TimePoint now, const SiteSelector& selector, 
     : scheduler_(expected_round_trip),
       start_time_(now),
       session_id_(session_id),
-      expected_lateness_ms_(selector.get_site_lateness_ms(now, site_position)) {
+      expected_lateness_ms_(selector.get_site_lateness_ms(now, site_position)),
+      is_retry_(selector.was_recently_unavailable(now, site_position)) {
   SiteList servers = selector.rank_servers(now, site_position, session_id);
   std::erase_if(servers, [&](const SiteDescriptor& server) { return !selector.can_be_destination(now, server.id); });
   servers.resize(std::min(servers.size(), server_sample_size));

@@ -21,9 +21,11 @@ class DestinationProbe {
   }
   /// True once a server has replied, and its siblings have replied or timed out.
   [[nodiscard]] bool is_complete(TimePoint now) const;
-  /// True if no server has replied within timeout.
+  [[nodiscard]] bool has_reply() const { return scheduler_.has_reply(); }
+  /// True if no server has replied within timeout. A site that was unavailable before may have a longer path than
+  /// timeout allows, so it gets at least long_round_trip.
   [[nodiscard]] bool is_site_silent(TimePoint now, Duration timeout) const {
-    return !scheduler_.has_reply() && now - start_time_ >= timeout;
+    return !has_reply() && now - start_time_ >= std::max(timeout, is_retry_ ? long_round_trip : Duration{});
   }
   /// Returns the server to ask, or null after it has recorded in selector why none suits.
   [[nodiscard]] const Candidate* choose_destination(TimePoint now, SiteSelector& selector) const;
@@ -37,6 +39,7 @@ class DestinationProbe {
   SessionId session_id_;
   /// What the selector knew when it proposed the site. It decides again if the site is far later.
   std::uint16_t expected_lateness_ms_;
+  bool is_retry_;
 };
 
 }  // namespace twinrender

@@ -12,10 +12,10 @@
 namespace twinrender {
 namespace {
 
-/// A smaller difference in the wait for a renderer is not worth a more distant server or a second attach.
-constexpr Duration load_delay_tolerance = 250ms;
 /// Samples six sites in time for a recovery within 2 s.
 constexpr Duration remote_probe_interval = 200ms;
+/// The servers that are asked for sites at once. Their requests take half the bytes of the widest scope's probes.
+constexpr std::size_t referral_count_max = 8;
 
 std::pair<double, double> get_site_key(const SiteDescriptor& server) {
   return {server.position.latitude, server.position.longitude};
@@ -369,7 +369,12 @@ const Candidate* SiteSearch::find_faster_server(TimePoint now, std::string_view 
       ready_delay = delay;
     }
   }
-  if (fastest == nullptr && now - scope_probe_time_ >= reply_timeout + expected_round_trip_) {
+  // One round of probes comes at the last time at which a renderer that has become ready can meet the deadline.
+  if (fastest == nullptr && now - start_time_ >= recovery_deadline - 2 * (reply_timeout + expected_round_trip_) &&
+      !std::exchange(has_sent_last_probes_, true)) {
+    scheduler_.expire_statuses();
+    send_probes(now);
+  } else if (fastest == nullptr && now - scope_probe_time_ >= reply_timeout + expected_round_trip_) {
     if (ready_delay > load_delay_tolerance && can_widen_scope(now)) {
       widen_scope(now);
     } else if (ready_delay > recovery_deadline / 2) {
@@ -408,6 +413,7 @@ void SiteSearch::advance_scope(TimePoint now) {
   if (!is_prolonged(now) || ((passed_sites_.empty() || is_cycle_complete_) && !has_current_site(now))) {
     return;
   }
+  request_referrals(now);
   // Once a join has found the whole city full, it probes no more than in a fixed scope.
   const Duration turn_duration =
       kind_ == AttemptKind::join && has_completed_cycle_ ? status_lifetime : reply_timeout + expected_round_trip_;
@@ -424,6 +430,28 @@ void SiteSearch::advance_scope(TimePoint now) {
   scope_probe_time_ = now;
   rank_sites(now);
   send_probes(now);
+}
+
+void SiteSearch::request_referrals(TimePoint now) {
+  // While the replies name no further server, the interval doubles.
+  const std::size_t server_count = environment_.selector.get_server_count();
+  if (now - referral_time_ <
+      (server_count != referral_server_count_ ? reply_timeout + expected_round_trip_ : (now - start_time_) / 2)) {
+    return;
+  }
+  std::vector<const Candidate*> servers;
+  for (std::size_t rank = 0; rank < scheduler_.get_site_count(); ++rank) {
+    if (const Candidate& server = scheduler_.get_candidate(rank);
+        server.has_fresh_status(now) && !has_stale_state(server)) {
+      servers.push_back(&server);
+    }
+  }
+  for (std::size_t index = 0; index < std::min(servers.size(), referral_count_max); ++index) {
+    std::swap(servers[index], servers[index + environment_.random.draw<std::uint32_t>() % (servers.size() - index)]);
+    environment_.send_request(now, *servers[index], {.should_list_sites = true});
+    referral_time_ = now;
+    referral_server_count_ = server_count;
+  }
 }
 
 void SiteSearch::claim_overflow(TimePoint now) {

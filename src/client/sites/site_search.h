@@ -9,6 +9,9 @@
 
 namespace twinrender {
 
+/// A smaller difference in the wait for a renderer is not worth a more distant server or a second attach.
+inline constexpr Duration load_delay_tolerance = 250ms;
+
 /// What a SiteSearch uses of its client.
 struct SearchEnvironment {
   const SiteSelector& selector;
@@ -36,7 +39,7 @@ struct SearchCriteria {
 
 /// Finds the server for a join or a recovery. Its scope is the nearest few sites, and grows while they lack capacity.
 /// A scope of n sites has up to n / k servers of the k-th site, which represent their siblings. The widest scope moves
-/// on to more distant sites while it offers nothing.
+/// on to more distant sites while it offers nothing, and the search then asks working servers for further sites.
 class SiteSearch {
  public:
   SiteSearch(TimePoint now, SearchEnvironment environment, AttemptKind kind, Duration expected_round_trip);
@@ -121,6 +124,8 @@ class SiteSearch {
   void widen_scope(TimePoint now);
   /// Replaces the widest scope with the nearest sites that it has not had yet, or with the nearest ones after the last.
   void advance_scope(TimePoint now);
+  /// Asks a few current servers for the sites that they know.
+  void request_referrals(TimePoint now);
   void claim_overflow(TimePoint now);
 
   /// Returns the ranks in scope.
@@ -150,6 +155,8 @@ class SiteSearch {
   bool is_cycle_complete_ = false;  ///< The present scope was chosen when all known sites had been passed.
   bool has_completed_cycle_ = false;
   std::size_t ranked_server_count_ = 0;
+  TimePoint referral_time_ = distant_past;
+  std::size_t referral_server_count_ = 0;  ///< Of the servers that were known at referral_time_.
   Duration expected_round_trip_;
   /// When the scope's sites were last all probed anew.
   TimePoint scope_probe_time_ = distant_past;
@@ -166,7 +173,8 @@ class SiteSearch {
   std::map<std::string, Exclusion> exclusions_;
   /// Doubles with each lost race for a site's capacity, which shows that others search too.
   std::uint32_t demand_count_min_ = 1;
-  bool is_overflowing_ = false;  ///< See OverflowClaim.
+  bool has_sent_last_probes_ = false;  ///< See find_faster_server().
+  bool is_overflowing_ = false;        ///< See OverflowClaim.
 };
 
 }  // namespace twinrender

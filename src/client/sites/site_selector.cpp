@@ -176,9 +176,12 @@ std::optional<SiteDescriptor> SiteSelector::propose_handover(TimePoint now, Depa
 
   const SiteDescriptor* best_site = nullptr;
   std::pair best_rank(never, std::numeric_limits<double>::infinity());
-  const std::vector<NearbySite> forced_sites =
-      is_forced ? find_nearest_sites(*sites_, *projection_, get_position(), scope_size_max) : std::vector<NearbySite>{};
-  for (const NearbySite& nearby_site : is_forced ? forced_sites : nearby_sites_.get_sites()) {
+  // A player whom a failed or full district has displaced looks beyond that district's sites too.
+  const bool is_wide =
+      is_forced || std::ranges::count(nearby_sites_.get_sites(), serving_site_position_, &NearbySite::position) == 0;
+  const std::vector<NearbySite> wide_sites =
+      is_wide ? find_nearest_sites(*sites_, *projection_, get_position(), scope_size_max) : std::vector<NearbySite>{};
+  for (const NearbySite& nearby_site : is_wide ? wide_sites : nearby_sites_.get_sites()) {
     const double horizon_distance_m = get_distance_m(nearby_site.position, trajectory.at_horizon);
     const double gain_m = std::min(horizon_cost_max_m - horizon_distance_m,
                                    switch_cost_max_m - get_distance_m(nearby_site.position, trajectory.at_switch));
@@ -193,7 +196,7 @@ std::optional<SiteDescriptor> SiteSelector::propose_handover(TimePoint now, Depa
       continue;
     }
     // Refusals expire before every site was asked, so the nearest would otherwise take all attempts.
-    const std::pair rank(is_forced && was_retry_unsuccessful_ ? std::max(summary.retry_time, now - penalty_max) : now,
+    const std::pair rank(is_wide && was_retry_unsuccessful_ ? std::max(summary.retry_time, now - penalty_max) : now,
                          horizon_distance_m + lateness_cost_m);
     if (rank < best_rank) {
       best_rank = rank;

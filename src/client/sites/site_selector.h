@@ -73,8 +73,8 @@ class SiteSelector {
   [[nodiscard]] AttemptLimiter& get_limiter() { return limiter_; }
 
   /// Returns any server of the destination site if a handover should start now. An evacuation goes only to a site that
-  /// is far less late than source_lateness_ms. A forced departure alternates between retrying the nearest site and
-  /// asking the one that has waited longest for its turn.
+  /// is far less late than source_lateness_ms. A forced departure, like a player beyond the nearby sites, alternates
+  /// between retrying the nearest site and asking the one that has waited longest for its turn.
   [[nodiscard]] std::optional<SiteDescriptor> propose_handover(TimePoint now, Departure departure = Departure::none,
                                                                std::uint16_t source_lateness_ms = 0) const;
   /// Returns the serving site's position if another of its servers can be the destination of a handover.
@@ -91,6 +91,9 @@ class SiteSelector {
   [[nodiscard]] bool can_be_destination(TimePoint now, const std::string& server_id) const;
   [[nodiscard]] bool has_unavailable_server(TimePoint now, GeoPosition site_position) const {
     return history_.summarize_site(now, site_position).unavailable_server_count > 0;
+  }
+  [[nodiscard]] bool was_recently_unavailable(TimePoint now, GeoPosition site_position) const {
+    return history_.summarize_site(now, site_position).retry_time > now - penalty_max;
   }
   /// Returns 0 unless record_lateness() has recently named one of the site's servers.
   [[nodiscard]] std::uint16_t get_site_lateness_ms(TimePoint now, GeoPosition site_position) const {
