@@ -30,14 +30,19 @@ constexpr const char* finish_path = "/recovery/finish";
 /// A request includes several syncs.
 constexpr Duration request_timeout = 30s;
 
-Tick find_last_tick(const MemoryLog& log) {
+/// Release 0.6.0 halts at an entry of this version.
+constexpr FormatVersion joint_removal_version_min = 9;
+
+/// Returns zeros if no entry follows the snapshot.
+std::pair<Tick, FormatVersion> find_last_tick_and_version(const MemoryLog& log) {
   for (LogIndex index = log.get_last_index(); index > log.get_base_index(); --index) {
     if (const EntryView entry = log.get_entry(index); entry.kind == EntryKind::command) {
       Bytes migrated_commands;
-      return decode_entry(entry.data, migrated_commands).value_or(TickEntry{}).tick;
+      const TickEntry decoded = decode_entry(entry.data, migrated_commands).value_or(TickEntry{.version = 0});
+      return {decoded.tick, decoded.version};
     }
   }
-  return 0;
+  return {};
 }
 
 /// Only their owner can read the files that a recovery writes.
@@ -125,7 +130,9 @@ class LocalSurvivor final : public SurvivorHandle {
 
   SurvivorReport read_report() override {
     const Survivor& survivor = (archive_ ? *archive_ : directory_).load_log();
-    SurvivorReport report{cluster_name_, survivor.describe_log(), find_last_tick(survivor.get_log())};
+    const auto [last_tick, version] = find_last_tick_and_version(survivor.get_log());
+    SurvivorReport report{cluster_name_, survivor.describe_log(), last_tick};
+    report.log.permits_earlier_leader = version < joint_removal_version_min;
     if (!defect_.empty()) {
       report.log.defect = defect_;
     }

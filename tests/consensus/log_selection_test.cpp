@@ -131,7 +131,7 @@ TEST(LogSelection, announces_a_loss_if_an_earlier_release_may_have_removed_a_sur
     }
     logs[0].term = voter_count == 2 ? 2 : 3;
     EXPECT_THAT(select_log(logs).loss_reasons, IsEmpty());
-    logs[0].is_from_earlier_release = true;
+    logs[0].permits_earlier_leader = true;
     EXPECT_THAT(select_log(logs).loss_reasons, ElementsAre(HasSubstr("may have committed more")));
   }
 }

@@ -180,6 +180,22 @@ TEST(Recover, absent_quorum_stops_once_it_reaches_the_new_cluster) {
   }
 }
 
+TEST(Recover, absent_quorum_stops_once_it_reaches_a_recovered_learner) {
+  for (const NodeId learner_count : {1, 2}) {
+    TestCluster cluster({.voter_count = 6, .learner_count = learner_count});
+    cluster.run_for(1s);
+    cluster.get_node(7).has_foreign_data = true;
+    cluster.get_node(7).settings.seed_members.clear();
+    ASSERT_TRUE(recover_nodes(cluster, {{7}}));
+    cluster.start_node(7);
+    cluster.get_node(7).history_size_at_start = 0;
+    cluster.run_for(3s);
+    const std::size_t history_size = cluster.get_history_size();
+    cluster.run_for(3s);
+    EXPECT_EQ(cluster.get_history_size(), history_size);
+  }
+}
+
 TEST(Recover, unfinished_copies_do_not_continue_without_the_holder) {
   TestCluster cluster({.voter_count = 4, .snapshot_interval_entry_count = 100'000, .entry_size = 10'000});
   cluster.run_for(3s);

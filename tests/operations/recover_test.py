@@ -173,6 +173,19 @@ class RecoverTest(ProcessFixture):
         self.start_ready_nodes(1, 2, 3, 4)
         self.assertEqual(self.get_statistic(4, "session_count"), 0)
 
+    def test_a_running_voter_that_once_moved_does_not_replace_a_cold_copy(self) -> None:
+        self.start_cluster([1, 2, 3, 4])
+        self.take_cold_copy(1, 2, 3, 4)
+        self.kill_processes(4)
+        self.restore_cold_copy(4)
+        self.start_ready_nodes(4)
+        self.wait_for_service(self.start_players())
+        self.kill_processes(1, 2, 3)
+        self.restore_cold_copy(1, 2, 3)
+        for node_id in (1, 2, 3):
+            self.start_node(node_id)
+        wait_until(lambda: "lack commits of nodes [4]" in self.wait_for_condition(1, "awaiting_voters"))
+
     def test_the_verdict_promises_nothing_without_a_spare_survivor(self) -> None:
         self.start_cluster([1, 2, 3, 4])
         self.kill_processes(1, 2, 3, 4)

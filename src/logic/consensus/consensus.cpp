@@ -142,11 +142,13 @@ class Consensus::Implementation {
     if (foreign_peers.size() < member_count_max || foreign_peers.contains(sender_id)) {
       foreign_peers[sender_id] = {message.cluster_id, now};
     }
+    const auto* request = std::get_if<PositionRequest>(&message.body);
+    // A former learner gets no PositionRequest, so it answers every message.
+    const bool is_successor = std::ranges::count(context.store.get_incarnation().replaced_ids, message.cluster_id) > 0;
     // Without an id, the reply would count as that of an empty member.
-    if (const auto* request = std::get_if<PositionRequest>(&message.body);
-        request != nullptr && context.store.get_identity().cluster_id != 0) {
-      PositionReply reply = make_position_reply(context, request->nonce);
-      reply.is_successor = std::ranges::count(context.store.get_incarnation().replaced_ids, message.cluster_id) > 0;
+    if ((request != nullptr || is_successor) && context.store.get_identity().cluster_id != 0) {
+      PositionReply reply = make_position_reply(context, request != nullptr ? request->nonce : 0);
+      reply.is_successor = is_successor;
       context.channel.send_message(sender_id, std::move(reply));
     }
     if (const auto* reply = std::get_if<PositionReply>(&message.body);
@@ -358,6 +360,7 @@ class Consensus::Implementation {
     if (!context.lost_time_detector.is_suspect()) {
       context.channel.release_held_messages();
     }
+    context.has_been_ready = context.has_been_ready || recovery.is_ready();
     record_position();
     if (is_in_raft()) {
       participant.value().flush_outputs(now);

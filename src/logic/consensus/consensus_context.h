@@ -87,6 +87,8 @@ struct ConsensusContext {
   ForkDetector fork_detector;
   /// This process has taken part in Raft, so its log's membership is more recent than settings.seed_members.
   bool has_participated = false;
+  /// See PositionReply::is_ready.
+  bool has_been_ready = false;
   /// The process has not passed the gate since a pause of over LostTimeDetector::inactivity_max.
   bool has_unchecked_pause = false;
   /// It has a row for this node only once a peer has reported one, or the node has passed the gate.

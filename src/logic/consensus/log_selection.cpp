@@ -166,7 +166,7 @@ void check_fences(Survivors survivors, const SurvivorLog& holder, LogSelection& 
 /// Release 0.6.0 committed a removal with a quorum of the remaining voters if one remained, or if the removed voter had
 /// voted in a later term. The removed voter stored nothing else.
 bool may_be_removed_without_trace(const SurvivorLog& log, const SurvivorLog& holder, const Membership& voters) {
-  return log.is_from_earlier_release && has_voter(voters, log.node_id) &&
+  return holder.permits_earlier_leader && has_voter(voters, log.node_id) &&
          (voters.size() == 2 || (voters.size() > 2 && log.term > holder.last_position.term));
 }
 
@@ -221,8 +221,7 @@ SurvivorLog describe_survivor_log(NodeId node_id, const LogStore& store) {
                        .latest_members = log.get_latest_members(),
                        .defect = find_defect(store),
                        .founding_term = store.get_incarnation().founding_term,
-                       .replaced_ids = store.get_incarnation().replaced_ids,
-                       .is_from_earlier_release = store.is_from_earlier_release()};
+                       .replaced_ids = store.get_incarnation().replaced_ids};
   if (survivor.committed_members.empty()) {
     survivor.committed_members = survivor.latest_members;
   }

@@ -24,14 +24,15 @@ struct SurvivorLog {
   /// See IncarnationFile.
   Term founding_term = 0;
   std::vector<ClusterId> replaced_ids;
-  bool is_from_earlier_release = false;  ///< See LogStore.
+  /// The log's format still lets a node of release 0.6.0 lead. Only the state machine's entries show that.
+  bool permits_earlier_leader = false;
 
   /// Returns 0 for an index outside hashes.
   [[nodiscard]] EntryHash find_hash(LogIndex index) const;
   static void visit_fields(auto& self, auto& visit) {
     visit(self.fences, self.node_id, self.cluster_id, self.term, self.last_position, self.commit_index,
           self.term_starts, self.hashes, self.leader_id, self.committed_members, self.latest_members, self.defect,
-          self.founding_term, self.replaced_ids, self.is_from_earlier_release);
+          self.founding_term, self.replaced_ids, self.permits_earlier_leader);
   }
 };
 

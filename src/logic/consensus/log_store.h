@@ -41,8 +41,6 @@ class LogStore {
 
   /// Returns what this start or an earlier one has found, until clear_defect().
   [[nodiscard]] LogDefect get_defect() const { return defect_; }
-  /// The last segment was written by release 0.6.0 or an earlier one.
-  [[nodiscard]] bool is_from_earlier_release() const { return segment_key_ == 0; }
 
   [[nodiscard]] LogPosition get_durable_position() const;
   [[nodiscard]] WriteCounter get_durable_counter() const { return durable_counter_; }

@@ -32,7 +32,8 @@ PositionReply make_position_reply(const ConsensusContext& context, Nonce nonce) 
   reply.changing_voter_id = context.find_changing_voter();
   reply.stored_term = context.store.is_term_durable() ? context.store.get_term() : 0;
   reply.is_founding_log = log.get_last_hash() == 0;
-  reply.is_copy = context.store.is_copy();
+  // The defect ends too early: the voters of a cold copy pass their gates one after another.
+  reply.is_copy = context.store.is_copy() && !context.has_been_ready;
   reply.is_log_incomplete = context.store.get_defect() == LogDefect::empty;
   reply.known_generations = context.known_generations;
   reply.commits = context.fork_detector.summarize_commits();
