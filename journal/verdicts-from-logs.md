@@ -11,13 +11,13 @@ Let M be the voters of the best log. The first commit beyond that log is an entr
 | Who may have committed | H | How the logs show it |
 | --- | --- | --- |
 | This release | The quorum of M | By default |
-| 0.6.0, in a removal | The quorum of M without one voter | A survivor's last segment has no key, and it has two voters or a later term |
+| 0.6.0, in a removal | The quorum of M without one voter | The log's format is below 9, and there are two voters or a survivor has a later term |
 | Up to 0.5.2 | Half of M, rounded up | The last entry has no hash, and no recovery created the cluster |
 | A successor cluster | 0 | The configuration's id, or a fence whose founder is absent |
 
 A log counts toward R only if nothing says that it has forgotten entries, and that knowledge must outlast restarts. The gate omits a silent voter only if `H > 3`, which leaves a holder beside two old disks.
 
-**Not shown by any log:** an old image among exactly enough survivors, and a removal by a leader of 0.6.0 whose removed voter has since run this release.
+**Not shown by any log:** an old image among exactly enough survivors.
 
 ## Options
 
@@ -34,6 +34,7 @@ A log counts toward R only if nothing says that it has forgotten entries, and th
 | Mark an unfinished copy by a file that is removed afterwards | A removed file may reappear after a power loss, and a quorum of them would demand `recover`. |
 
 **Wrong guess.** We first took a majority for the logs of 0.5.2. That release removed one of four voters with two of the remaining three.
+We also first asked whether 0.6.0 had written the survivor's directory. An independent model's test lost 89 to 111 inputs that way, since the rule is the leader's.
 
 ## Evidence
 

@@ -7,8 +7,9 @@
 **Cause.** The gate treated any number of copied directories as rollbacks, because moving all directories looks the same.
 
 **Fix.** It does not: a majority of moved directories holds every commit. If most voters with a log run on copies, and a node has commits of a later term beyond all of them, the gate stays closed
-and names that node. Copies without a later log still start, so moves need no command.
+and names that node. Copies without a later log still start, so moves need no command. A node counts as a copy until it holds a new commit: at first it did for the life of its process,
+and a voter that had once moved still undid the restore, as an independent model's test showed.
 
 **Cost.** Two old copies of three voters now need `recover`, or one of them an empty directory.
 
-**Test.** `test_a_later_log_does_not_replace_a_cold_copy_without_the_command`.
+**Test.** `test_a_later_log_does_not_replace_a_cold_copy_without_the_command` and `test_a_running_voter_that_once_moved_*`.

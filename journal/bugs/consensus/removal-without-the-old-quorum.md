@@ -9,7 +9,7 @@ the removed voter denied that loss. With two voters, the removal alone sufficed 
 then had no trace of it, whereas the gate and `recover` assume that a quorum has.
 
 **Fix.** Both exceptions are gone. The leader sends the removed voter the entries that the new quorum has stored, and counts its acknowledgement. That voter also votes until the removal commits.
-`recover` allows for the old rule in directories that 0.6.0 wrote last.
+`recover` allows for the old rule until log format 9 is active, since any leader may be of 0.6.0 until then.
 
 **Cost.** Shrinking two voters to one needs both disks. A removed voter of 0.6.0 refuses votes once it has stored its removal, so a leader's death in those milliseconds stops elections until it returns.
 
