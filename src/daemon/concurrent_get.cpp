@@ -52,6 +52,7 @@ class Request {
         message_(fmt::format("GET {} HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", path, server.bearer_token)),
         reply_(reply) {
     std::vector<tcp::endpoint> endpoints;
+    endpoints.reserve(server.addresses.size());
     for (const Address& address : server.addresses) {
       endpoints.emplace_back(asio::ip::make_address(format_host(address)), address.port);
     }
