@@ -25,6 +25,7 @@ In format 9 every other refusal is permanent: producers are never forgotten, and
 
 A reply is no part of the state, so a node keeps the digests in memory in format 8 too, and uses them for its replies. The effects use only what snapshots hold.
 If two writers race under one name in format 8, the log can apply the rest of a batch that conflicts in part. The reply is then 503, since neither 200 nor 409 would be true.
+A new tester (a model) showed that a delayed copy of a batch that the log had refused can be applied like that too, 64 batches later. So that refusal is a 503 as well.
 
 ## Snapshots
 

@@ -257,6 +257,15 @@ TEST(CommandComparison, batch_that_format_8_applies_in_part_gets_neither_a_succe
   EXPECT_EQ(world.count_commands(), 3);
 }
 
+TEST(CommandComparison, conflict_that_format_8_may_apply_later_gets_no_refusal_from_the_log) {
+  ScriptedWorld world(8);
+  ASSERT_EQ(world.apply_batch(1, {{1}}), BackendError::none);
+  EXPECT_EQ(world.apply_batch(1, {{9}, {2}}), BackendError::unavailable);
+  EXPECT_EQ(world.count_commands(), 1);
+  EXPECT_EQ(world.state.get_backend().producers.check_batch({"shop", 1, {{9}, {2}}}, 8).error,
+            BackendError::sequence_conflict);
+}
+
 TEST(CommandComparison, producers_whose_names_have_one_hash_are_independent) {
   const std::string first(colliding_names[0]);
   const std::string second(colliding_names[1]);

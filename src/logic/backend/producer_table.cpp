@@ -97,6 +97,11 @@ BackendResult ProducerTable::apply_batch(const CommandBatch& batch, Tick tick, F
     const BackendError error = compare_batch(producer, batch, false).error;
     if (error != BackendError::none && (error != BackendError::sequence_expired || format_version >= 9)) {
       result.error = result.error != BackendError::none ? result.error : error;
+      // Format 8 applies the rest of a later copy, once it can no longer compare the conflict. The backend's repeat
+      // gets its 409 from check_batch(), and enters no log.
+      if (format_version < 9 && result.error == BackendError::sequence_conflict) {
+        result.error = BackendError::unavailable;
+      }
       return result;
     }
     // A refusal would promise that the batch has no effect.
