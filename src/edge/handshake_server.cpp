@@ -152,9 +152,9 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Rout
           cookie_age && (refusal == nullptr || refusal->reason == AttemptReason::stale_request)) {
         // Each probe renews the cookie, so a successor may have started before it, but not before the connect.
         // A client of release 0.6.0 states no tick of its connect.
-        Tick& tick_max = request->close->predecessor_tick_max;
-        tick_max = std::min(subtract_saturated(reply.status.state_tick, count_ticks(*cookie_age)),
-                            tick_max != 0 ? tick_max : get_request_tick(request->close->incarnation_id));
+        Tick& bound_tick = request->close->predecessor_tick_max;
+        bound_tick = std::min(subtract_saturated(reply.status.state_tick, count_ticks(*cookie_age)),
+                              bound_tick != 0 ? bound_tick : get_request_tick(request->close->incarnation_id));
       }
       session_closer_.add_request(now, token.session_id, *request->close);
     }

@@ -27,12 +27,16 @@ TEST_F(CApiClusterTest, destroying_a_restarted_handle_at_once_ends_the_session) 
   start_session(0);
   expect_taps_applied(1);
   const ClientHandle predecessor = std::move(client);
-  // A reply can take longer than the close waits on a busy machine, so the restart repeats.
+  // A reply can take longer than the close waits on a busy machine, so the restart repeats. An edge holds each close
+  // for 1 s, and a later one replaces it.
+  TimePoint restart_time = distant_past;
   wait_until([&] {
-    connect_client(0);
-    EXPECT_EQ(twinrender_client_set_position(client.get(), 0, 0), TWINRENDER_OK);
-    client.reset();
-    std::this_thread::sleep_for(100ms);
+    if (const TimePoint now = std::chrono::steady_clock::now(); now >= restart_time) {
+      restart_time = now + 10s;
+      connect_client(0);
+      EXPECT_EQ(twinrender_client_set_position(client.get(), 0, 0), TWINRENDER_OK);
+      client.reset();
+    }
     for (twinrender_event event; twinrender_client_poll_event(predecessor.get(), &event) == TWINRENDER_OK;) {
       if (event.type == TWINRENDER_EVENT_SESSION_EXPIRED) {
         return true;

@@ -83,8 +83,8 @@ TEST(FailedDistrictOfAFullCity, is_left_within_2_s_for_sites_that_its_players_ha
 
 TEST(FullDistrict, sends_joins_beyond_its_100_sites_within_2_s) {
   Scenario scenario = create_city(create_uneven_city(300, 2), 5);
-  for (std::size_t index = 0; index < scenario.sites.size(); ++index) {
-    scenario.sites[index].max_sessions = 1;
+  for (ScenarioSite& site : scenario.sites) {
+    site.max_sessions = 1;
   }
   for (std::size_t index = 0; index < 250; ++index) {
     add_resident(scenario, index < 100 ? index : index % 10, index < 100 ? 0 : 1.5);
