@@ -41,4 +41,6 @@ The margin is narrow, since the stand-in's healthy and defective twins almost ov
 
 **Test.** `video.FrameSignature.rejects_a_wrong_exposure_of_a_dark_frame`.
 
+**Open.** A new tester (a model) found that about 4% of the defective twins still pass on busy cores, and none on idle ones.
+
 **Cost.** Between such sites, a stereo overlap takes 7 frames longer. Other pairs and mono players were unchanged.
