@@ -211,13 +211,14 @@ void InstanceTable::drop_newest_twin() {
   }
 }
 
-bool InstanceTable::try_end_silent_instance() {
+std::uint32_t InstanceTable::end_silent_instance() {
   const auto entry = std::ranges::find_if(
       entries_, [](const auto& other) { return other.second.record->is_silent && !other.second.record->has_ended(); });
-  if (entry != entries_.end()) {
-    entry->second.record->mark_ended();
+  if (entry == entries_.end()) {
+    return 0;
   }
-  return entry != entries_.end();
+  entry->second.record->mark_ended();
+  return entry->second.record->get_view_count();
 }
 
 std::size_t InstanceTable::count_relayed_instances() const {

@@ -50,8 +50,8 @@ class InstanceTable {
   /// If the state ends a pause of the feed, it repeats the pending attaches at once, since a failover has lost them.
   void handle_new_state(TimePoint now, const EdgeView& view);
   void drop_newest_twin();
-  /// Returns false if no instance has InstanceRecord::is_silent.
-  bool try_end_silent_instance();
+  /// Returns its view count, or 0 if no instance has InstanceRecord::is_silent.
+  std::uint32_t end_silent_instance();
   /// Lets the instances on trial send frames, or ends them.
   void end_trials(bool have_passed);
   void end_instances_of_key(std::uint32_t token_key_id);

@@ -38,20 +38,24 @@ SiteAdmission::SiteAdmission(const Site& site)
 }
 
 void SiteAdmission::handle_overflow(TimePoint now, SessionId session_id, const Address& address, AttemptKind kind) {
-  // A claimant who has room needs nothing from the other players.
-  if ((is_relayed(address) ? relayed_policy_ : policy_).get_spare_count(now, kind, 0, true) > 0) {
+  // A claimant who has room needs nothing from the other players. A claim states no view count.
+  const std::uint32_t view_count_max = policy_.get_view_count_max();
+  if ((is_relayed(address) ? relayed_policy_ : policy_).get_spare_count(now, kind, 0, true) >= view_count_max) {
     return;
   }
   relayed_policy_.claim_headroom(now, kind);
-  if (policy_.get_spare_count(now, kind, 0, true) > 0) {
+  const std::uint32_t spare_count = policy_.get_spare_count(now, kind, 0, true);
+  if (spare_count >= view_count_max) {
     return;
   }
   policy_.claim_headroom(now, kind);
   if (policy_.is_headroom_claimed(now)) {
-    eviction_credits_.record_claim(now, session_id);
+    eviction_credits_.record_claim(now, session_id, spare_count, view_count_max);
   }
-  controller_.request_trial(now, kind);
-  egress_.request_probe(now, kind);
+  if (spare_count == 0) {
+    controller_.request_trial(now, kind);
+    egress_.request_probe(now, kind);
+  }
 }
 
 SiteStatus SiteAdmission::get_site_status(TimePoint now, bool is_overflow_join, const Address& address) const {
@@ -216,6 +220,7 @@ const InstanceRecord* SiteAdmission::start_instance(TimePoint now, const Session
   }
   site_.workers.get_worker(worker_index).add_instance(record);
   site_.table.insert_instance(now, record, std::move(reservation), std::move(attach));
+  eviction_credits_.record_admission(session_id);
   ++admitted_count_;
   recent_arrival_count_ += record->get_view_count();
   peak_instance_count_ = std::max(peak_instance_count_, site_.table.get_size());
@@ -308,9 +313,11 @@ void SiteAdmission::evict_silent_instances(TimePoint now) {
   if (!policy_.is_headroom_claimed(now)) {
     eviction_credits_.discard_credits();
   }
-  while (eviction_credits_.has_credit() && site_.table.try_end_silent_instance()) {
-    eviction_credits_.spend_credit(now);
+  for (std::uint32_t view_count = 1; view_count > 0 && eviction_credits_.has_credit();) {
+    view_count = site_.table.end_silent_instance();
+    eviction_credits_.spend_credits(now, view_count);
   }
+  eviction_credits_.remove_expired_claims(now);
 }
 
 void SiteAdmission::limit_frame_rates() {

@@ -30,7 +30,18 @@ class ChildProcessMeter {
   [[nodiscard]] std::uint64_t get_memory_bytes() const { return memory_bytes_; }
 
  private:
+  /// The part of a process's anonymous memory that is the share of others, since a fork has left the pages common.
+  struct SharedMemory {
+    std::uint64_t bytes = 0;
+    std::chrono::steady_clock::time_point read_time;
+  };
+
+  /// Reads shared_memories_ of the new processes and of at most one other, since that walks their page tables.
+  void update_shared_memories();
+
   std::map<pid_t, Duration> cpu_times_;
+  /// Empty unless a process has been forked without an exec.
+  std::map<pid_t, SharedMemory> shared_memories_;
   /// Of the processes that are not in cpu_times_.
   Duration exited_cpu_time_{};
   /// The part of exited_cpu_time_ that no measured process accounts for.

@@ -1,9 +1,11 @@
 #include "gateway/gateway.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/escaping.h>
 
 #include <ranges>
 
+#include "gateway/network_order.h"
 #include "gateway/sctp_association.h"
 #include "protocol/datagram.h"
 
@@ -26,6 +28,8 @@ constexpr Duration connection_chunk_burst = 8 * connection_chunk_cost;
 constexpr int free_acknowledgement_count_max = Gateway::chunk_burst / Gateway::chunk_cost;
 /// The bytes sent per byte received, until DTLS has shown that the browser receives at its address.
 constexpr std::size_t amplification_factor_max = 3;
+/// A browser sends about 20 binding requests per second until Gateway::handshake_timeout.
+constexpr std::size_t handshake_request_count_max = 256;
 
 }  // namespace
 
@@ -61,6 +65,17 @@ struct Gateway::Connection {
   [[nodiscard]] bool has_ended(TimePoint now) const {
     return dtls.is_closed() || sctp.is_closed() || now - receive_time >= idle_timeout ||
            (!sctp.is_established() && now - start_time >= handshake_timeout);
+  }
+
+  /// Returns whether request may add an address. The records of a handshake are not authenticated, so an observer who
+  /// repeats a request could take it over. Only the page can sign a new one, as it does on each of its networks.
+  bool record_request(const BindingRequest& request) {
+    if (dtls.is_established()) {
+      request_signatures = {};
+      return true;
+    }
+    return request_signatures.size() < handshake_request_count_max &&
+           request_signatures.insert(load_big_endian<std::uint32_t>(request.signature, 0)).second;
   }
 
   [[nodiscard]] bool has_stream(TimePoint now) const {
@@ -103,6 +118,8 @@ struct Gateway::Connection {
   int free_acknowledgement_count = 0;
   /// Oldest first. Each has an entry in paths_.
   std::vector<Address> addresses;
+  /// The first bytes of the signature of each binding request during the handshake.
+  absl::flat_hash_set<std::uint32_t> request_signatures;
   /// The source of the handshake, and then of the last authentic record.
   Address current_address;
   Address destination;
@@ -162,7 +179,8 @@ bool Gateway::handle_binding_request(TimePoint now, const Address& browser, cons
     // Another player could otherwise end a connection by forging its source address.
     connection = paths_.contains(browser) ? nullptr : open_connection(now, *credentials);
   }
-  if (connection == nullptr || !try_add_address(*connection, browser)) {
+  if (connection == nullptr || !(connection->record_request(request) || paths_.contains(browser)) ||
+      !try_add_address(*connection, browser)) {
     ++statistics_.refused_count;
     return true;
   }
@@ -229,10 +247,6 @@ bool Gateway::try_free_slot(TimePoint now, const SessionToken& token) {
 bool Gateway::try_add_address(Connection& connection, const Address& browser) {
   if (const auto path = paths_.find(browser); path != paths_.end()) {
     return path->second.connection == &connection;
-  }
-  // The records of a handshake are not authenticated, so an observer who repeats the request could take it over.
-  if (!connection.addresses.empty() && !connection.dtls.is_established()) {
-    return false;
   }
   if (connection.addresses.size() == connection_address_count_max) {
     // A replayed request gives its address no path to the edge.

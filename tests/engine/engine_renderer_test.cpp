@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <poll.h>
+#include <sys/mman.h>
 #include <sys/ptrace.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -12,6 +13,7 @@
 #include <fstream>
 #include <thread>
 
+#include "engine_process/child_process_meter.h"
 #include "engine_process/owned_descriptor.h"
 #include "support/temporary_directory.h"
 #include "twinrender/engine.h"
@@ -317,6 +319,35 @@ TEST_F(EngineRendererTest, the_usage_includes_a_child_an_orphan_and_a_descendant
 TEST_F(EngineRendererTest, the_usage_includes_descendants_that_have_exited_before_any_measurement) {
   start_command({"sh", "-c", R"((ulimit -t 1; while :; do :; done) & wait; exec "$0" echo)", SCRIPTED_ENGINE_PATH});
   listener.wait_for_usage(900ms, 0);
+}
+
+TEST(ChildProcessMeter, counts_the_pages_that_forked_processes_share_once) {
+  constexpr std::size_t shared_size = std::size_t{64} << 20U;
+  void* const pages = mmap(nullptr, shared_size, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
+  ASSERT_NE(pages, MAP_FAILED);
+  ChildProcessMeter meter;
+  meter.find_processes({getpid()});
+  const auto initial_bytes = static_cast<double>(meter.get_memory_bytes());
+  std::array<pid_t, 4> helper_ids{};
+  for (pid_t& helper_id : helper_ids) {
+    helper_id = fork();
+    ASSERT_GE(helper_id, 0);
+    if (helper_id == 0) {
+      std::this_thread::sleep_for(test_timeout);
+      _exit(0);
+    }
+  }
+  for (int round = 0; round < 2; ++round) {
+    meter.find_processes({getpid()});
+    EXPECT_NEAR(static_cast<double>(meter.get_memory_bytes()), initial_bytes, shared_size / 2.0) << "round=" << round;
+  }
+  for (const pid_t helper_id : helper_ids) {
+    kill(helper_id, SIGKILL);
+    waitpid(helper_id, nullptr, 0);
+  }
+  meter.find_processes({getpid()});
+  EXPECT_NEAR(static_cast<double>(meter.get_memory_bytes()), initial_bytes, shared_size / 2.0);
+  munmap(pages, shared_size);
 }
 
 TEST_F(EngineRendererTest, the_parent_thread_of_an_engine_outlives_it) {

@@ -8,12 +8,12 @@
 
 namespace twinrender {
 
-inline Bytes encode_binding_request(const IceCredentials& credentials) {
+inline Bytes encode_binding_request(const IceCredentials& credentials, std::uint32_t transaction_id = 3) {
   const std::string username = credentials.username_fragment + ":web";
   const std::size_t padded_size = get_padded_size(username.size());
   Bytes message;
   append_big_endian(message, std::uint16_t{1}, static_cast<std::uint16_t>(4 + padded_size + 24), 0x2112a442U, 1U, 2U,
-                    3U, std::uint16_t{6}, static_cast<std::uint16_t>(username.size()));
+                    transaction_id, std::uint16_t{6}, static_cast<std::uint16_t>(username.size()));
   message.insert(message.end(), username.begin(), username.end());
   message.resize(24 + padded_size);
   std::array<std::uint8_t, 20> signature{};

@@ -39,8 +39,8 @@ struct GatewayFixture : GatewayNetwork {
   }
 
   /// Returns whether the gateway answers.
-  bool check_connectivity(std::uint16_t port, const IceCredentials& credentials) {
-    gateway.handle_browser_datagram(now, {.port = port}, encode_binding_request(credentials));
+  bool check_connectivity(std::uint16_t port, const IceCredentials& credentials, std::uint32_t transaction_id = 3) {
+    gateway.handle_browser_datagram(now, {.port = port}, encode_binding_request(credentials, transaction_id));
     return !std::exchange(downlinks[port], {}).empty();
   }
 

@@ -293,6 +293,20 @@ TEST_F(GatewayTest, admits_no_second_address_to_a_handshake) {
   EXPECT_TRUE(check_connectivity(2, credentials));
 }
 
+TEST_F(GatewayTest, completes_a_handshake_on_the_second_network_of_a_page) {
+  const IceCredentials credentials = issue_ice_credentials(1);
+  ASSERT_TRUE(check_connectivity(1, credentials, 1));
+  ASSERT_TRUE(check_connectivity(2, credentials, 2));
+  ASSERT_TRUE(check_connectivity(2, credentials, 3));
+  for (const std::uint32_t replayed_id : {1, 2, 3}) {
+    EXPECT_FALSE(check_connectivity(3, credentials, replayed_id)) << "replayed_id=" << replayed_id;
+  }
+  TestBrowser browser(*this, 2);
+  browser.complete_handshake();
+  browser.dtls.send_record(browser.peer->encode_data(100, Bytes{1}));
+  EXPECT_THAT(relayed_datagrams[2], SizeIs(1));
+}
+
 TEST_F(GatewayTest, keeps_the_address_of_a_stream_through_replayed_checks) {
   const IceCredentials credentials = issue_ice_credentials(1);
   const auto browser = connect_browser(1, credentials);

@@ -232,6 +232,48 @@ TEST_F(RendererPoolTest, a_player_whose_scene_fails_every_renderer_leaves_the_re
   EXPECT_GE(measure_frame_rate(), 2 * ticks_per_second - 1);
 }
 
+TEST_F(RendererPoolTest, a_player_recovers_from_the_reserve_after_many_handovers) {
+  Scenario scenario = create_street(2, 120);
+  add_arrivals(scenario, 1, join_time_s, 0);
+  std::vector<Waypoint>& waypoints = scenario.players[0].waypoints;
+  waypoints.resize(1);
+  for (int index = 1; index <= 8; ++index) {
+    const PlanePosition position{index % 2 * street_site_spacing_m, 0};
+    waypoints.insert(waypoints.end(), {{join_time_s + 12 * index - 2, position}, {join_time_s + 12 * index, position}});
+  }
+  waypoints.push_back({scenario.duration_s, {}});
+  add_arrivals(scenario, 20, 108, 0.01, street_site_spacing_m, street_site_spacing_m);
+  start_cluster(scenario);
+  cluster->advance_time(9s);
+  load_time = 15s;
+  cluster->advance_time(101s);
+  ASSERT_EQ(get_statistics("s1").instance_count, 1U);
+  ASSERT_EQ(get_statistics("s2").admitted_count, 20U + 4);
+  cluster->get_site("s1").crash();
+  cluster->advance_time(500ms);
+  EXPECT_GE(measure_frame_rate(), 21 * ticks_per_second - 1);
+}
+
+TEST_F(RendererPoolTest, a_player_recovers_from_a_pool_that_is_not_full_after_many_recoveries) {
+  Scenario scenario = create_street(1, 60);
+  add_arrivals(scenario, 1, join_time_s, 0);
+  add_arrivals(scenario, 3, 46.5, 0);
+  start_cluster(scenario);
+  cluster->advance_time(9s);
+  load_time = 15s;
+  cluster->advance_time(2s);
+  // Each outage outlasts the instance's lease.
+  for (std::uint64_t outage_count = 1; outage_count <= 5; ++outage_count) {
+    cluster->set_datagram_filter([](const RadioDatagram&) { return false; });
+    cluster->advance_time(6500ms);
+    cluster->set_datagram_filter([](const RadioDatagram&) { return true; });
+    cluster->advance_time(1500ms);
+    const double player_count = outage_count == 5 ? 4 : 1;
+    EXPECT_GE(measure_frame_rate(1s), player_count * ticks_per_second - 1) << "outage_count=" << outage_count;
+    ASSERT_GT(get_statistics().admitted_count, outage_count);
+  }
+}
+
 TEST_F(RendererPoolTest, an_edge_is_not_ready_while_it_has_no_renderer_and_can_load_none) {
   load_time = 10ms;
   Scenario scenario = create_street(1, 60);

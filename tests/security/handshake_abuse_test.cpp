@@ -78,6 +78,14 @@ TEST_F(HandshakeAbuse, each_player_who_claims_a_full_edge_ends_one_silent_instan
   EXPECT_EQ(count_spare_instances(), 0U);
   claim_headroom(other_credentials);
   EXPECT_EQ(count_spare_instances(), 1U);
+
+  // A claimant who has taken its room may need it again.
+  AttachRequest request = create_attach(other_credentials, 1);
+  request.kind = AttemptKind::recovery;
+  open_stream(other_credentials, request);
+  ASSERT_EQ(count_spare_instances(), 0U);
+  claim_headroom(other_credentials);
+  EXPECT_EQ(count_spare_instances(), 1U);
 }
 
 /// Each instance of a browser takes a tenth of the gateway's thread.

@@ -184,6 +184,30 @@ TEST(StereoSession, recovers_in_stereo_when_its_edge_dies) {
   EXPECT_LT(get_longest_gap(log.get_frames(), 1'000'000), 500ms);
 }
 
+TEST(StereoSession, recovers_at_an_edge_that_is_full_of_silent_mono_instances) {
+  for (const std::size_t resident_count : {4, 3}) {
+    Scenario scenario = create_street(2, 10);
+    scenario.stereo_percent = 1;
+    ASSERT_TRUE(scenario.is_stereo_player(0));
+    scenario.sites[0].max_sessions = 2;
+    scenario.sites[1].max_sessions = 4;
+    add_player(scenario, 0, 0);
+    for (std::size_t index = 0; index < resident_count; ++index) {
+      add_player(scenario, street_site_spacing_m, street_site_spacing_m).waypoints.front().time_s = 0.5;
+    }
+    SimulatedCluster cluster(scenario, get_creatures_game(), {});
+    cluster.advance_time(3s);
+    cluster.set_datagram_filter([](const RadioDatagram& datagram) { return datagram.player_index == 0; });
+    cluster.advance_time(1200ms);
+    ASSERT_EQ(cluster.get_site("s2").get_statistics().instance_count, resident_count);
+    cluster.get_site("s1").crash();
+    cluster.advance_time(1500ms);
+    const EdgeStatistics statistics = cluster.get_site("s2").get_statistics();
+    EXPECT_EQ(statistics.stereo_instance_count, 1) << "resident_count=" << resident_count;
+    EXPECT_EQ(statistics.instance_count, 3) << "resident_count=" << resident_count;
+  }
+}
+
 /// Returns the statistics of one edge, after player_count players have asked it.
 EdgeStatistics fill_edge(std::size_t player_count, double stereo_percent, std::uint32_t max_sessions) {
   Scenario scenario = create_street(1, 4);

@@ -39,6 +39,7 @@ class AdmissionPolicy {
   /// Returns how many more mono requests of kind would get a reservation.
   [[nodiscard]] std::uint32_t get_spare_count(TimePoint now, AttemptKind kind, std::uint8_t source_pressure = 0,
                                               bool is_overflow_join = false) const;
+  [[nodiscard]] std::uint32_t get_view_count_max() const { return view_count_max_; }
   [[nodiscard]] bool is_headroom_claimed(TimePoint now) const {
     return now < std::max(recovery_claim_end_time_, join_claim_end_time_);
   }

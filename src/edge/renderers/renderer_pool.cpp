@@ -10,6 +10,17 @@ namespace {
 constexpr Duration failure_backoff_min = 100ms;
 constexpr Duration failure_backoff_max = 10s;
 
+using UseKind = RendererQuotas::UseKind;
+
+UseKind get_use_kind(AttemptKind kind) {
+  return kind == AttemptKind::recovery ? UseKind::recovery : UseKind::ordinary;
+}
+
+/// A deferred request counts as a recovery while its player has no picture.
+AttemptKind get_deferred_kind(const InstanceRecord& record) {
+  return record.role == StreamRole::twin ? AttemptKind::handover : AttemptKind::recovery;
+}
+
 }  // namespace
 
 RendererPool::~RendererPool() {
@@ -52,39 +63,66 @@ std::size_t RendererPool::get_reserve() const {
   return std::min(get_spare_target(), failure_backoff_ > Duration{} ? ready_.size() : SIZE_MAX) / 2;
 }
 
+bool RendererPool::is_over_quota(const InstanceRecord& record, AttemptKind kind) const {
+  return quotas_.is_exceeded(update_time_, RendererQuotas::get_player(record), get_use_kind(kind));
+}
+
+std::size_t RendererPool::get_retained_count(const InstanceRecord& record) const {
+  const std::size_t full_count = failure_backoff_ > Duration{} ? 0 : get_spare_target();
+  const std::size_t retained_count = std::max(get_reserve() + 1, full_count) - 1;
+  if (get_deferred_kind(record) != AttemptKind::recovery ||
+      quotas_.is_exceeded(update_time_, RendererQuotas::get_player(record), UseKind::failure)) {
+    return retained_count;
+  }
+  // A bad radio causes many recoveries too. They leave the reserve, and half of the other spare renderers.
+  return (get_reserve() + retained_count) / 2;
+}
+
 void RendererPool::request_renderer(std::shared_ptr<InstanceRecord> record, AttemptKind kind) {
   record->load_delay_ms = get_load_delay_ms(kind);
   record->render_latency_ms = render_latency_ms_;
-  if (quotas_.is_exceeded(update_time_, RendererQuotas::get_player(*record))) {
+  if (is_over_quota(*record, kind)) {
     deferred_requests_.push_back(std::move(record));
     assign_surplus_renderers();
     return;
   }
   get_requests(kind).push_back(std::move(record));
-  assign_renderers(get_requests(kind), kind == AttemptKind::recovery ? 0 : get_reserve());
+  assign_renderers(kind, kind == AttemptKind::recovery ? 0 : get_reserve());
 }
 
 void RendererPool::assign_surplus_renderers() {
-  if (count_requests() == deferred_requests_.size()) {
-    const std::size_t full_count = failure_backoff_ > Duration{} ? 0 : get_spare_target();
-    assign_renderers(deferred_requests_, std::max(get_reserve() + 1, full_count) - 1);
+  if (count_requests() != deferred_requests_.size()) {
+    return;
+  }
+  for (auto request = deferred_requests_.begin(); request != deferred_requests_.end();) {
+    const bool is_assigned = try_assign_renderer(*request, get_deferred_kind(**request), get_retained_count(**request));
+    request = is_assigned ? deferred_requests_.erase(request) : std::next(request);
   }
 }
 
-void RendererPool::assign_renderers(Requests& requests, std::size_t retained_count) {
-  while (!requests.empty() && ready_.size() > retained_count) {
+void RendererPool::assign_renderers(AttemptKind kind, std::size_t retained_count) {
+  Requests& requests = get_requests(kind);
+  while (!requests.empty() && try_assign_renderer(requests.front(), kind, retained_count)) {
+    requests.pop_front();
+  }
+}
+
+bool RendererPool::try_assign_renderer(const std::shared_ptr<InstanceRecord>& record, AttemptKind kind,
+                                       std::size_t retained_count) {
+  while (ready_.size() > retained_count) {
     Entry& entry = *ready_.back();
     ready_.pop_back();
-    if (entry.slot->get_status().has_failed) {
-      continue;
+    if (!entry.slot->get_status().has_failed) {
+      entry.stage = Stage::serving;
+      entry.record = record;
+      entry.use_kind = get_use_kind(kind);
+      record->renderer_slot = entry.slot;
+      record->has_renderer_slot = true;
+      serving_.push_back(record.get());
+      return true;
     }
-    entry.stage = Stage::serving;
-    entry.record = std::move(requests.front());
-    requests.pop_front();
-    entry.record->renderer_slot = entry.slot;
-    entry.record->has_renderer_slot = true;
-    serving_.push_back(entry.record.get());
   }
+  return false;
 }
 
 void RendererPool::promote_replacements() {
@@ -106,9 +144,10 @@ void RendererPool::update(TimePoint now, const PoolLimits& limits, EdgeHost& hos
     std::erase_if(requests, [](const std::shared_ptr<InstanceRecord>& record) { return record->has_ended(); });
   }
   std::erase_if(deferred_requests_, [&](const std::shared_ptr<InstanceRecord>& record) {
-    const bool is_deferred = quotas_.is_exceeded(now, RendererQuotas::get_player(*record));
+    const AttemptKind kind = get_deferred_kind(*record);
+    const bool is_deferred = is_over_quota(*record, kind);
     if (!is_deferred && !record->has_ended()) {
-      get_requests(AttemptKind::handover).push_back(record);
+      get_requests(kind).push_back(record);
     }
     return !is_deferred || record->has_ended();
   });
@@ -123,10 +162,10 @@ void RendererPool::update(TimePoint now, const PoolLimits& limits, EdgeHost& hos
   count_entries(now);
   // It follows the entries, so it includes every load that they show.
   memory_ = host.get_memory();
-  assign_renderers(get_requests(AttemptKind::recovery), 0);
+  assign_renderers(AttemptKind::recovery, 0);
   // A join takes nothing from the reserve, but need not wait until that is full. A handover can wait.
-  assign_renderers(get_requests(AttemptKind::join), std::min(get_reserve(), previous_ready_count));
-  assign_renderers(get_requests(AttemptKind::handover), get_reserve());
+  assign_renderers(AttemptKind::join, std::min(get_reserve(), previous_ready_count));
+  assign_renderers(AttemptKind::handover, get_reserve());
   assign_surplus_renderers();
   start_loads(now, host);
   has_filled_reserve_ |= loads_.has_measurement() && limits_.instance_count_max && ready_.size() >= get_reserve();
@@ -136,12 +175,12 @@ void RendererPool::update(TimePoint now, const PoolLimits& limits, EdgeHost& hos
       requests[index]->load_delay_ms = estimate_delay_ms(kind, index);
     }
   }
-  // They follow the handovers and the spare renderers beyond the reserve.
-  std::size_t index = get_requests(AttemptKind::handover).size() +
-                      std::max({get_spare_target(), get_reserve() + 1, ready_.size() + 1}) - 1 -
-                      std::max(get_reserve(), ready_.size());
+  // They follow the handovers and the renderers that they leave beyond the reserve.
+  std::size_t index = get_requests(AttemptKind::handover).size();
   for (const std::shared_ptr<InstanceRecord>& record : deferred_requests_) {
-    record->load_delay_ms = estimate_delay_ms(AttemptKind::handover, index++);
+    const std::size_t missing_count =
+        std::max(get_retained_count(*record), ready_.size()) - std::max(get_reserve(), ready_.size());
+    record->load_delay_ms = estimate_delay_ms(AttemptKind::handover, missing_count + index++);
   }
 }
 
@@ -212,7 +251,8 @@ void RendererPool::recycle_renderer(TimePoint now, Entry& entry, const SlotStatu
   std::erase(serving_, entry.record.get());
   if (status.is_used || status.has_failed) {
     entry.last_player = RendererQuotas::get_player(*entry.record);
-    quotas_.record_use(now, *entry.last_player, loads_.get_load_time());
+    const bool has_failed = status.has_failed || entry.record->has_renderer_failed;
+    quotas_.record_use(now, *entry.last_player, has_failed ? UseKind::failure : entry.use_kind, loads_.get_load_time());
   }
   const bool has_stream_failed = std::exchange(entry.record, nullptr)->has_renderer_failed;
   entry.thread_cpu_time = entry.executor->read_cpu_time();

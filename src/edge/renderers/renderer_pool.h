@@ -61,6 +61,7 @@ class RendererPool {
     /// Its load, reset or destruction may never end, so nothing waits for it.
     bool is_overdue = false;
     std::shared_ptr<InstanceRecord> record;  ///< Set while it serves.
+    RendererQuotas::UseKind use_kind{};      ///< Of the request that it serves.
     /// The last user, from the end of its use until the renderer is ready again.
     std::optional<RendererQuotas::Player> last_player;
     /// The totals at the last update.
@@ -81,6 +82,9 @@ class RendererPool {
   /// Returns how many renderers should be ready or loading beyond the requests.
   [[nodiscard]] std::size_t get_spare_target() const;
   [[nodiscard]] std::size_t get_reserve() const;
+  [[nodiscard]] bool is_over_quota(const InstanceRecord& record, AttemptKind kind) const;
+  /// Returns how many ready renderers a deferred request leaves to other players.
+  [[nodiscard]] std::size_t get_retained_count(const InstanceRecord& record) const;
   [[nodiscard]] std::uint32_t estimate_delay_ms(AttemptKind kind, std::size_t request_index) const;
 
   /// Returns false once entry is to be removed.
@@ -92,9 +96,11 @@ class RendererPool {
   void count_entries(TimePoint now);
   /// Moves the handovers whose source has failed to the recoveries' queue.
   void promote_replacements();
-  /// Serves requests while more than retained_count renderers are ready.
-  void assign_renderers(Requests& requests, std::size_t retained_count);
-  /// Serves deferred_requests_ from a full pool.
+  /// Returns false unless more than retained_count renderers are ready.
+  bool try_assign_renderer(const std::shared_ptr<InstanceRecord>& record, AttemptKind kind, std::size_t retained_count);
+  /// Serves the requests of kind while more than retained_count renderers are ready.
+  void assign_renderers(AttemptKind kind, std::size_t retained_count);
+  /// Serves deferred_requests_ while nobody else waits.
   void assign_surplus_renderers();
   void start_loads(TimePoint now, EdgeHost& host);
 
@@ -109,7 +115,7 @@ class RendererPool {
   std::vector<InstanceRecord*> serving_;                 ///< Of the entries, oldest first.
   std::array<Requests, request_kinds.size()> requests_;  ///< By AttemptKind, oldest first.
   RendererQuotas quotas_;
-  /// Of the players who have exceeded their quota, whatever the kind.
+  /// Of the players who have exceeded the quota for their kind of request.
   Requests deferred_requests_;
   TimePoint update_time_ = distant_past;
 

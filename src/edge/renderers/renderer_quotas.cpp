@@ -1,6 +1,7 @@
 #include "edge/renderers/renderer_quotas.h"
 
 #include <algorithm>
+#include <span>
 
 namespace twinrender {
 namespace {
@@ -8,7 +9,7 @@ namespace {
 /// A player may use up this many renderers at once, and then one per use cost.
 constexpr int use_burst_count = 3;
 constexpr Duration use_cost_min = 5s;
-/// One player thus takes at most a quarter of one loader's time from the others.
+/// One player thus takes at most a quarter of one loader's time per quota from the others.
 constexpr int use_cost_load_count = 4;
 constexpr int unfinished_count_max = 3;
 /// One hung call may be chance.
@@ -19,15 +20,16 @@ constexpr int block_doubling_count_max = 16;
 
 }  // namespace
 
-void RendererQuotas::record_use(TimePoint now, const Player& player, Duration load_time) {
+void RendererQuotas::record_use(TimePoint now, const Player& player, UseKind kind, Duration load_time) {
   Quota& quota = quotas_[player];
   quota.use_cost = std::max(use_cost_min, use_cost_load_count * load_time);
-  quota.repayment_time =
-      std::min(std::max(quota.repayment_time, now) + quota.use_cost, now + (use_burst_count + 1) * quota.use_cost);
+  for (TimePoint& time : std::span(quota.repayment_times).first(static_cast<std::size_t>(kind) + 1)) {
+    time = std::min(std::max(time, now) + quota.use_cost, now + (use_burst_count + 1) * quota.use_cost);
+  }
 }
 
 void RendererQuotas::clear_unfinished(TimePoint now) {
-  std::erase_if(quotas_, [&](const auto& entry) { return entry.second.repayment_time <= now; });
+  std::erase_if(quotas_, [&](const auto& entry) { return std::ranges::max(entry.second.repayment_times) <= now; });
   for (auto& [player, quota] : quotas_) {
     quota.unfinished_count = quota.overdue_count = 0;
   }
@@ -39,9 +41,10 @@ void RendererQuotas::record_unfinished(const Player& player, std::optional<TimeP
   quota.overdue_time = std::max(quota.overdue_time, overdue_time.value_or(distant_past));
 }
 
-bool RendererQuotas::is_exceeded(TimePoint now, const Player& player) const {
+bool RendererQuotas::is_exceeded(TimePoint now, const Player& player, UseKind kind) const {
   const auto quota = quotas_.find(player);
-  return quota != quotas_.end() && quota->second.repayment_time > now + (use_burst_count - 1) * quota->second.use_cost;
+  return quota != quotas_.end() && quota->second.repayment_times.at(static_cast<std::size_t>(kind)) >
+                                       now + (use_burst_count - 1) * quota->second.use_cost;
 }
 
 bool RendererQuotas::is_blocked(TimePoint now, const Player& player) const {

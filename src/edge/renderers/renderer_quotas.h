@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "edge/instance_record.h"
@@ -12,6 +13,8 @@ class RendererQuotas {
  public:
   /// An account, or else a session.
   using Player = std::pair<AccountId, SessionId>;
+  /// Each kind has a quota, which the uses of the later kinds count toward too.
+  enum class UseKind : std::uint8_t { ordinary, recovery, failure };
 
   [[nodiscard]] static Player get_player(const InstanceRecord& record) {
     return get_player(record.account_id, record.identity.session_id);
@@ -21,21 +24,21 @@ class RendererQuotas {
   }
 
   /// A renderer of player must be reset or replaced, which takes about load_time.
-  void record_use(TimePoint now, const Player& player, Duration load_time);
+  void record_use(TimePoint now, const Player& player, UseKind kind, Duration load_time);
   /// Starts a new count of the renderers that are still being reset or destroyed.
   void clear_unfinished(TimePoint now);
   /// overdue_time is when its reset or destruction became overdue, if it has.
   void record_unfinished(const Player& player, std::optional<TimePoint> overdue_time);
 
-  /// True if player has lately used up so many renderers that it gets only those that nobody else needs.
-  [[nodiscard]] bool is_exceeded(TimePoint now, const Player& player) const;
+  /// True if player has lately used up more renderers than the quota of kind allows.
+  [[nodiscard]] bool is_exceeded(TimePoint now, const Player& player, UseKind kind) const;
   /// True if player gets no renderer, since its earlier ones do not finish their calls.
   [[nodiscard]] bool is_blocked(TimePoint now, const Player& player) const;
 
  private:
   struct Quota {
-    /// When its uses will have been paid for, at use_cost each.
-    TimePoint repayment_time = distant_past;
+    /// When its uses will have been paid for, at use_cost each. By UseKind.
+    std::array<TimePoint, 3> repayment_times{distant_past, distant_past, distant_past};
     Duration use_cost{};
     int unfinished_count = 0;  ///< Without the overdue ones.
     int overdue_count = 0;
