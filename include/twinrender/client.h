@@ -194,6 +194,7 @@ size_t twinrender_get_frame_size(twinrender_frame_format format);
 
 /// Sets *client to a new handle, or to null on an error. It joins after the first twinrender_client_set_position().
 /// If an older handle holds the session, such as one of a crashed process, this one resumes it and ends the other.
+/// Two handles that connect within one round trip of each other may be ordered either way.
 twinrender_result twinrender_client_connect(const twinrender_settings* settings, twinrender_client** client);
 /// The same with the application's decoder, which it copies. settings has neither codec nor decode_frame.
 twinrender_result twinrender_client_connect_with_decoder(const twinrender_settings* settings,

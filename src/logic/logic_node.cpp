@@ -244,7 +244,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   /// Returns the epoch that this node's clock takes when it is set during leader_term_.
   [[nodiscard]] std::uint64_t get_leader_epoch() const {
     return make_clock_epoch(leader_term_ + state_.get_clock_floor().generation_offset,
-                            static_cast<std::uint16_t>(extend_hash(0, settings_.consensus.random_seed)));
+                            static_cast<std::uint16_t>(extend_hash(0, settings_.consensus.random_seed)),
+                            term_start_clock_epoch_);
   }
 
   void send_to_peer(const Member& peer, Bytes message) override {
@@ -475,6 +476,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
 
   void start_leading(std::uint64_t term) {
     leader_term_ = term;
+    term_start_clock_epoch_ = state_.get_clock_epoch();
     dispute_yield_time_ = now_ + dispute_yield_interval_;
     last_sealed_tick_ = term_start_tick_ = state_.get_tick();
     // Clients may have displayed predictions of the ticks after the last commit, on the clock that is now lost.
@@ -680,6 +682,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   std::optional<LoadController> load_controller_;
   std::uint64_t sampled_peer_byte_count_ = 0;
   std::uint64_t leader_term_ = 0;
+  std::uint64_t term_start_clock_epoch_ = 0;
   Tick term_start_tick_ = 0;  ///< The applied tick at which this node became the ready leader.
   Tick last_sealed_tick_ = 0;
   RulesVersion sealed_rules_version_ = 0;

@@ -1,5 +1,5 @@
 // An incarnation id orders the handles of one session. Its digits in a mixed radix are, from the most significant: the
-// tick of the first attach request, the handle's age at that tick, the clock's epoch modulo 16, and a random value.
+// tick of the first attach request, the handle's age at that tick, the number of the clock's epoch, and a random value.
 #pragma once
 
 #include <bit>
@@ -12,13 +12,21 @@ namespace twinrender {
 /// The number of ids per tick.
 inline constexpr std::uint64_t incarnation_id_stride = std::numeric_limits<std::uint64_t>::max() / (tick_max + 2);
 
+/// The leader gives each clock epoch the number after its predecessor's, modulo this count.
+inline constexpr std::uint64_t clock_epoch_number_count = 16;
+
+/// The number lies above the epoch's low byte.
+[[nodiscard]] constexpr std::uint64_t get_clock_epoch_number(std::uint64_t clock_epoch) {
+  return (clock_epoch >> 8U) % clock_epoch_number_count;
+}
+
 namespace incarnation_digits {
 
 /// The age in ticks is a mantissa of 6 bits, shifted by up to 14.
 inline constexpr unsigned mantissa_bit_count = 6;
 inline constexpr std::uint64_t codes_per_shift = 1U << (mantissa_bit_count - 1);
 inline constexpr std::uint64_t age_code_count = 16 * codes_per_shift;
-inline constexpr std::uint64_t epoch_count = 16;
+inline constexpr std::uint64_t epoch_count = clock_epoch_number_count;
 inline constexpr std::uint64_t random_count = (incarnation_id_stride - 1) / (age_code_count * epoch_count);
 
 /// Rounds down.
@@ -47,8 +55,8 @@ inline constexpr std::uint64_t random_count = (incarnation_id_stride - 1) / (age
   // The tick takes the age's rounding error, so that their difference is exact.
   const std::uint64_t rounding_error = std::min(age - decode_age(age_code), age / codes_per_shift);
   const std::uint64_t tick = request_tick.get_value() - std::min(rounding_error, request_tick.get_value());
-  return tick * incarnation_id_stride + 1 + (age_code * epoch_count + clock_epoch % epoch_count) * random_count +
-         random_value % random_count;
+  return tick * incarnation_id_stride + 1 +
+         (age_code * epoch_count + get_clock_epoch_number(clock_epoch)) * random_count + random_value % random_count;
 }
 
 [[nodiscard]] constexpr Tick get_request_tick(IncarnationId id) {

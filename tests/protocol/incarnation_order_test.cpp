@@ -8,7 +8,7 @@ namespace {
 TEST(IncarnationOrder, an_id_holds_the_exact_tick_of_a_connect_up_to_4_hours_earlier) {
   for (TickCount age = 0; age < 4 * 3600 * ticks_per_second; age += 1 + age / 50) {
     for (const std::uint64_t random_value : {std::uint64_t{0}, incarnation_digits::random_count - 1}) {
-      const IncarnationId id = create_incarnation_id(tick_max, random_value, age, 15);
+      const IncarnationId id = create_incarnation_id(tick_max, random_value, age, 0xF00);
       ASSERT_EQ(get_connect_tick(id), static_cast<std::int64_t>(tick_max - age)) << "age=" << age;
       ASSERT_LE(tick_max - get_request_tick(id).get_value(), age / 32) << "age=" << age;
     }
@@ -16,10 +16,10 @@ TEST(IncarnationOrder, an_id_holds_the_exact_tick_of_a_connect_up_to_4_hours_ear
 }
 
 TEST(IncarnationOrder, follows_the_connects_in_one_epoch_and_the_requests_across_two) {
-  const IncarnationId holder_id = create_incarnation_id(1000, 1, 0, 7);
-  EXPECT_TRUE(is_successor(holder_id, create_incarnation_id(2000, 1, 1001, 7), 2000));
-  EXPECT_FALSE(is_successor(holder_id, create_incarnation_id(2000, 1, 999, 7), 2000));
-  EXPECT_FALSE(is_successor(holder_id, create_incarnation_id(2000, 1, 5000, 8), 2000));
+  const IncarnationId holder_id = create_incarnation_id(1000, 1, 0, 0x700);
+  EXPECT_TRUE(is_successor(holder_id, create_incarnation_id(2000, 1, 1001, 0x700), 2000));
+  EXPECT_FALSE(is_successor(holder_id, create_incarnation_id(2000, 1, 999, 0x700), 2000));
+  EXPECT_FALSE(is_successor(holder_id, create_incarnation_id(2000, 1, 5000, 0x800), 2000));
 }
 
 }  // namespace

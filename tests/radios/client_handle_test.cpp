@@ -55,6 +55,33 @@ TEST(Resumption, goes_to_the_last_handle_that_connects_while_the_tick_clock_stan
   EXPECT_EQ(third.get_status().serving_site_id, "s1");
 }
 
+TEST(Resumption, follows_a_restart_of_the_logic_tier_16_terms_after_the_last) {
+  Scenario scenario = create_street(2, 120);
+  add_player(scenario, 0, 0).taps.clear();
+  SimulatedCluster cluster(scenario, get_tiny_game(), {.player_restart_count_max = 2});
+  const auto get_term = [&] {
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.find_leader() != nullptr; }, 5s));
+    return cluster.find_leader()->get_node().get_consensus().get_status().term;
+  };
+  for (const std::uint64_t first_term = get_term(); get_term() < first_term + 15;) {
+    SimulatedLogicNode& leader = *cluster.find_leader();
+    leader.crash();
+    cluster.advance_time(500ms);
+    leader.start();
+    cluster.advance_time(1s);
+  }
+  SimulatedDevice& predecessor = cluster.restart_player(cluster.get_player("p1"));
+  cluster.advance_time(1s);
+  std::ranges::for_each(cluster.get_logic_nodes(), &SimulatedLogicNode::crash);
+  cluster.advance_time(1s);
+  SimulatedDevice& successor = cluster.restart_player(predecessor);
+  cluster.advance_time(5s);
+  std::ranges::for_each(cluster.get_logic_nodes(), &SimulatedLogicNode::start);
+  cluster.advance_time(5s);
+  EXPECT_EQ(cluster.get_end_reason(successor), std::nullopt);
+  EXPECT_EQ(successor.get_status().serving_site_id, "s1");
+}
+
 TEST(Close, outlasts_an_outage_of_the_logic_tier) {
   SimulatedCluster cluster(create_riders(1, 3), get_tiny_game());
   cluster.advance_time(2s);

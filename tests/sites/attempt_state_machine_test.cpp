@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "client/decoding/synchronous_decoder.h"
+#include "protocol/incarnation_order.h"
 #include "protocol/seeded_random.h"
 #include "simulator/tiny_game.h"
 #include "video/stream_codecs.h"
@@ -175,6 +176,29 @@ TEST_F(IncompatibleHandle, closes_no_other_handles_session) {
   for (const auto& [server_id, request] : requests) {
     EXPECT_EQ(request.close.value_or(CloseRequest{}).predecessor_tick_max, 0U);
   }
+}
+
+class UnansweredHandle : public AttemptStateMachineTest {
+ protected:
+  UnansweredHandle() : AttemptStateMachineTest(Refusal{AttemptReason::no_capacity}) {}
+};
+
+TEST_F(UnansweredHandle, closes_only_a_holder_from_before_its_connect_also_at_an_edge_of_an_earlier_release) {
+  const auto connect_tick = static_cast<double>(count_ticks(now.time_since_epoch()));
+  for (const bool is_silent : {true, false}) {
+    for (auto& [server_id, server] : servers) {
+      server.is_silent = is_silent;
+    }
+    run_for(is_silent ? 2s : 300ms);
+    attempts.start_close(now);
+  }
+  ASSERT_TRUE(attempts.is_close_ready(now));
+  requests.clear();
+  attempts.close_session(now);
+  ASSERT_FALSE(requests.empty());
+  const CloseRequest close = requests.front().second.close.value();
+  EXPECT_NEAR(static_cast<double>(close.predecessor_tick_max.get_value()), connect_tick, 3);
+  EXPECT_NEAR(static_cast<double>(get_request_tick(close.incarnation_id).get_value()), connect_tick, 3);
 }
 
 TEST_F(AttemptStateMachineTest, announces_a_handover_half_a_second_before_its_request) {

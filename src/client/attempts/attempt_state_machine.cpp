@@ -775,6 +775,10 @@ Tick AttemptStateMachine::get_predecessor_tick_max() const {
 
 void AttemptStateMachine::send_close_with_attach(TimePoint now, const Candidate& server) {
   assign_incarnation_id(now, server.round_trip);
+  if (highest_stream_epoch_ == 0) {
+    // An edge of release 0.6.0 takes the id's request tick for predecessor_tick_max.
+    context_.incarnation_id = create_incarnation_id(get_predecessor_tick_max(), context_.incarnation_id.get_value());
+  }
   const AttachRequest attach{.cookie = server.status->cookie,
                              .epoch = ++highest_stream_epoch_,
                              .kind = AttemptKind::join,
