@@ -33,6 +33,7 @@ class SimulatedDisk final : public Disk {
   /// Finishes one operation that is due, if there is one.
   [[nodiscard]] std::optional<DiskCompletion> take_completion();
 
+  void seed_secrets(std::uint64_t seed) { secret_random_.seed(seed); }
   /// Each later operation takes a uniformly distributed time in this range. The default is 1 to 4 ms.
   void set_latency(Duration latency_min, Duration latency_max);
   /// While the disk is full, each write completes with an error.

@@ -211,6 +211,8 @@ void SimulatedLogicNode::handle_start() {
 }
 
 void SimulatedLogicNode::create_node(TimePoint now, LogicSettings settings, const Game& game) {
+  // The replay of a process must generate the segment key that the disk of its memory snapshot has.
+  disk_.seed_secrets(settings.consensus.random_seed);
   settings.consensus.position_record = &disk_record_;
   settings.consensus.read_wall_clock_offset = [this] {
     return replayed_wall_clock_offset_.value_or(get_clock().get_wall_clock_offset());
