@@ -459,9 +459,9 @@ void AttemptStateMachine::assign_incarnation_id(TimePoint now, Duration round_tr
   if (highest_stream_epoch_ == 0) {
     // The clock's estimate is late by up to round_trip, which must not make this handle older than its predecessor.
     const auto age = static_cast<TickCount>(count_ticks(std::max(now - connect_time_ - round_trip, Duration{})));
-    context_.incarnation_id =
-        create_incarnation_id(context_.timeline.get_current_tick(now), context_.incarnation_id.get_value(), age,
-                              context_.timeline.get_clock_epoch());
+    first_request_tick_ = context_.timeline.get_current_tick(now);
+    context_.incarnation_id = create_incarnation_id(first_request_tick_, context_.incarnation_id.get_value(), age,
+                                                    context_.timeline.get_clock_epoch());
   }
 }
 
@@ -536,7 +536,8 @@ bool AttemptStateMachine::try_resume(TimePoint now, const std::optional<ResumeHi
   if (!hint || context_.is_session_open) {
     return false;
   }
-  if (is_successor(hint->incarnation_id, context_.incarnation_id, context_.timeline.get_current_tick(now))) {
+  if (is_successor(hint->incarnation_id, context_.incarnation_id, first_request_tick_,
+                   context_.timeline.get_current_tick(now))) {
     return try_expire(now, AttemptReason::session_replaced);
   }
   replaced_incarnation_id_ = hint->incarnation_id;
@@ -777,7 +778,8 @@ void AttemptStateMachine::send_close_with_attach(TimePoint now, const Candidate&
   assign_incarnation_id(now, server.round_trip);
   if (highest_stream_epoch_ == 0) {
     // An edge of release 0.6.0 takes the id's request tick for predecessor_tick_max.
-    context_.incarnation_id = create_incarnation_id(get_predecessor_tick_max(), context_.incarnation_id.get_value());
+    first_request_tick_ = get_predecessor_tick_max();
+    context_.incarnation_id = create_incarnation_id(first_request_tick_, context_.incarnation_id.get_value());
   }
   const AttachRequest attach{.cookie = server.status->cookie,
                              .epoch = ++highest_stream_epoch_,

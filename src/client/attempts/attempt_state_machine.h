@@ -185,6 +185,7 @@ class AttemptStateMachine {
   TimePoint next_join_refusal_time_ = distant_past;
   TimePoint refresh_time_ = distant_past;
   TimePoint connect_time_ = never;
+  Tick first_request_tick_ = 0;
   TimePoint receive_time_ = distant_past;  ///< Of the last authentic datagram.
   TimePoint close_start_time_ = never;
 };
