@@ -61,3 +61,19 @@ A fifth of the simulator's seeds has the new fault. `RandomMembership` also star
 The model's exhaustive search of recoveries of five voters after an upgrade found no loss in 33,313,198 states; CI samples it. On real processes, a leader of this release removed a voter of 0.6.0
 beside a dead voter, also with only such followers. Seeds 9007463 and 9007592 of four voters now pass, because the gate's wait in them counts as an outage. That does not show the first one's late input to be fixed.
 One restart of four of five voters timed out at a load average of 190, before slow starts stopped counting as pauses. It is untraced, and seven repetitions passed.
+
+## Further seeds, and the cost
+
+8a4b2bf4 ran 1,125 seeds each of three to five voters and 1,000 of six, from 81V0000 for V voters. Five failed, all in the oracles of `recover`:
+
+- 8130984, 8140030, 8140871 and 8141089 were the simulator's fault. The replay of a memory snapshot drew a new segment key, so the node's later records did not match its disk. They pass since the replay seeds the key.
+- In 8160675 a voter loses power 1 ms after it has caught up from an empty disk. By the trace, its directory still counts as empty, so `recover` reports a possible loss. It still fails.
+
+75fdc12e and 8a4b2bf4 alternated three times on 32 idle cores, with at most 0.02% of stolen time. The loads were the rush hour with 2,000 players for 30 s and seed 71, and `benchmark logic --load 1 --voters 3 --duration 15`.
+
+| Figure | 75fdc12e | 8a4b2bf4 |
+| --- | --- | --- |
+| Sessions per edge core | 553, 569, 552 | 587, 567, 545 |
+| Tap latency, p99 | 94 ms | 94 ms |
+| Median commit | 1.26, 1.36, 1.37 ms | 1.36, 1.36, 1.43 ms |
+| Cores of the logic benchmark | 1.75, 1.88, 1.87 | 1.86, 1.91, 1.96 |
