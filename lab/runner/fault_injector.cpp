@@ -1,6 +1,9 @@
 #include "runner/fault_injector.h"
 
 #include <fmt/core.h>
+#include <sched.h>
+
+#include "faults/stolen_slices.h"
 
 namespace twinrender {
 namespace {
@@ -14,7 +17,7 @@ FaultInjector::FaultInjector(const Scenario& scenario, const LocalCluster& clust
     : scenario_(scenario),
       clock_(clock),
       settings_(std::move(settings)),
-      pauses_(scenario.node_stalls.size(), {.action = FaultAction::pause}) {
+      pauses_(scenario.node_stalls.size() + scenario.host_slowdowns.size(), {.action = FaultAction::pause}) {
   for (const auto& [logic_index, node] : cluster.get_logic_nodes()) {
     logic_nodes_.emplace(logic_index, *node);
   }
@@ -26,13 +29,16 @@ FaultInjector::FaultInjector(const Scenario& scenario, const LocalCluster& clust
       threads_.emplace_back([this, fault_index](const std::stop_token& stop) { run_fault(stop, fault_index); });
     }
   }
-  for (std::size_t stall_index = 0; stall_index < pauses_.size(); ++stall_index) {
+  for (std::size_t stall_index = 0; stall_index < scenario.node_stalls.size(); ++stall_index) {
     const NodeStall& stall = scenario.node_stalls[stall_index];
     NodeFaultsMap& nodes = stall.target == FaultTarget::edge_site ? edges_ : logic_nodes_;
     if (nodes.contains(stall.target_index)) {
       threads_.emplace_back([this, &stall, &node = nodes.at(stall.target_index), stall_index](
                                 const std::stop_token& stop) { run_stalls(stop, stall, node, pauses_[stall_index]); });
     }
+  }
+  for (std::size_t slowdown_index = 0; slowdown_index < scenario.host_slowdowns.size(); ++slowdown_index) {
+    threads_.emplace_back([this, slowdown_index](const std::stop_token& stop) { run_slowdown(stop, slowdown_index); });
   }
 }
 
@@ -84,6 +90,37 @@ void FaultInjector::run_stalls(const std::stop_token& stop, const NodeStall& sta
 } catch (const std::exception& error) {
   const std::scoped_lock lock(mutex_);
   failures_.push_back(fmt::format("a node stall of the scenario failed: {}", error.what()));
+}
+
+void FaultInjector::run_slowdown(const std::stop_token& stop, std::size_t slowdown_index) try {
+  std::vector<NodeFaults*> nodes;
+  const auto add_local_nodes = [&](NodeFaultsMap& local_nodes, const std::vector<std::size_t>& indexes) {
+    for (const std::size_t index : indexes) {
+      if (local_nodes.contains(index)) {
+        nodes.push_back(&local_nodes.at(index));
+      }
+    }
+  };
+  add_local_nodes(edges_, scenario_.host_slowdowns[slowdown_index].site_indexes);
+  add_local_nodes(logic_nodes_, scenario_.host_slowdowns[slowdown_index].logic_indexes);
+  // Without the privilege, slices start and end late on a busy core.
+  const sched_param parameters{.sched_priority = 1};
+  std::ignore = sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &parameters);
+  const Fault& pause = pauses_[scenario_.node_stalls.size() + slowdown_index];
+  StolenSlices slices(scenario_, slowdown_index);
+  while (const std::optional<StolenSlice> slice = slices.draw_next_slice()) {
+    if (nodes.empty() || !clock_.sleep_until(slice->start_s, stop)) {
+      return;
+    }
+    if (clock_.get_time_s() < slice->end_s) {
+      std::ranges::for_each(nodes, [&](NodeFaults* node) { node->begin_fault(pause); });
+      std::ignore = clock_.sleep_until(slice->end_s, stop);
+      std::ranges::for_each(nodes, [&](NodeFaults* node) { node->end_fault(pause, {}); });
+    }
+  }
+} catch (const std::exception& error) {
+  const std::scoped_lock lock(mutex_);
+  failures_.push_back(fmt::format("host slowdown {} of the scenario failed: {}", slowdown_index + 1, error.what()));
 }
 
 void FaultInjector::hold_fault(const std::stop_token& stop, std::size_t fault_index, const Target& target,

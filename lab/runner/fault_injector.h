@@ -43,6 +43,8 @@ class FaultInjector final : private ClusterObserver {
   void run_fault(const std::stop_token& stop, std::size_t fault_index);
   /// A stall has no record.
   void run_stalls(const std::stop_token& stop, const NodeStall& stall, NodeFaults& node, const Fault& pause);
+  /// A slowdown has no record either.
+  void run_slowdown(const std::stop_token& stop, std::size_t slowdown_index);
   /// limiters is empty unless the action is limit_cpu.
   void hold_fault(const std::stop_token& stop, std::size_t fault_index, const Target& target,
                   const std::map<const NodeFaults*, CpuLimiter>& limiters);
@@ -58,7 +60,7 @@ class FaultInjector final : private ClusterObserver {
   const Scenario& scenario_;
   const ScenarioClock& clock_;
   Settings settings_;
-  std::vector<Fault> pauses_;  ///< By index into Scenario::node_stalls.
+  std::vector<Fault> pauses_;  ///< One for each of Scenario::node_stalls, and then for each of its host_slowdowns.
   NodeFaultsMap logic_nodes_;
   NodeFaultsMap edges_;
   std::mutex mutex_;  ///< For records_ and failures_.

@@ -39,17 +39,17 @@ std::optional<std::vector<std::size_t>> find_indexes(TomlReader& reader, std::st
   return result;
 }
 
-/// Returns the target, and the index of the site or logic node that it names.
-std::pair<FaultTarget, std::size_t> read_fault_target(TomlReader& reader, const Scenario& scenario,
-                                                      const IdentifierIndex& site_indexes) {
-  const std::string text = reader.get_string("target");
+/// Returns the target that text names, and the index of its site or logic node. Errors name key.
+std::pair<FaultTarget, std::size_t> parse_fault_target(TomlReader& reader, std::string_view key,
+                                                       const std::string& text, const Scenario& scenario,
+                                                       const IdentifierIndex& site_indexes) {
   for (const auto& [name, target] : fault_role_names) {
     if (text == name) {
       return {target, 0};
     }
   }
   if (constexpr std::string_view prefix = "edge:"; text.starts_with(prefix)) {
-    return {FaultTarget::edge_site, get_index(reader, "target", site_indexes, text.substr(prefix.size()))};
+    return {FaultTarget::edge_site, get_index(reader, key, site_indexes, text.substr(prefix.size()))};
   }
   const std::size_t node_count = scenario.logic_voters + scenario.logic_learners;
   for (std::size_t index = 0; index < node_count; ++index) {
@@ -57,7 +57,7 @@ std::pair<FaultTarget, std::size_t> read_fault_target(TomlReader& reader, const 
       return {FaultTarget::logic_node, index};
     }
   }
-  reader.throw_error("target",
+  reader.throw_error(key,
                      fmt::format("target is {:?}; expected edge:SITE_ID, edge:handover_source, "
                                  "edge:handover_destination, logic:leader, logic:follower, logic:all, or logic:1 to "
                                  "logic:{}",
@@ -68,7 +68,8 @@ Fault read_fault(TomlReader& reader, const Scenario& scenario, const IdentifierI
   Fault fault{.at_s = reader.get_real("at_s", 0, scenario.duration_s),
               .action = reader.get_enum<FaultAction>("action", fault_action_names),
               .duration_s = reader.find_real("duration_s", 0, time_max_s)};
-  std::tie(fault.target, fault.target_index) = read_fault_target(reader, scenario, site_indexes);
+  std::tie(fault.target, fault.target_index) =
+      parse_fault_target(reader, "target", reader.get_string("target"), scenario, site_indexes);
 
   const bool targets_edge = fault.target == FaultTarget::edge_site || fault.target == FaultTarget::handover_source ||
                             fault.target == FaultTarget::handover_destination;
@@ -155,31 +156,65 @@ BlackoutZone read_blackout_zone(TomlReader& reader, const Scenario& scenario) {
           reader.get_real("radius_m", 1, 100'000), reader.get_real("blackout_ms", 0, delay_max_ms)};
 }
 
+/// Consecutive edges or logic nodes.
+struct NodeRange {
+  FaultTarget target{};  ///< edge_site or logic_node.
+  std::size_t first_index = 0;
+  std::size_t count = 1;
+};
+
+NodeRange parse_node_range(TomlReader& reader, std::string_view key, const std::string& text, const Scenario& scenario,
+                           const IdentifierIndex& site_indexes) {
+  if (text == "edge:all" && !site_indexes.contains("all")) {
+    return {FaultTarget::edge_site, 0, scenario.sites.size()};
+  }
+  if (text == "logic:all") {
+    return {FaultTarget::logic_node, 0, scenario.logic_voters + scenario.logic_learners};
+  }
+  const auto [target, index] = parse_fault_target(reader, key, text, scenario, site_indexes);
+  if (target != FaultTarget::edge_site && target != FaultTarget::logic_node) {
+    reader.throw_error(key, fmt::format("target is {:?}; expected edge:SITE_ID, edge:all, logic:N or logic:all", text));
+  }
+  return {target, index};
+}
+
 /// Appends one stall for each node of the table's target, each with its own phase.
 void read_node_stalls(TomlReader& reader, const IdentifierIndex& site_indexes, Scenario& scenario) {
   NodeStall stall{.start_s = reader.find_real("start_s", 0, scenario.duration_s).value_or(0),
                   .period_s = reader.get_real("period_s", 0.01, time_max_s)};
   stall.end_s = reader.find_real("end_s", stall.start_s, time_max_s).value_or(scenario.duration_s);
   stall.duration_s = reader.get_real("stall_ms", 0.1, std::min(delay_max_ms, stall.period_s * 1000)) / 1000;
-  std::size_t node_count = 1;
-  if (const std::string target = reader.get_string("target"); target == "edge:all" && !site_indexes.contains("all")) {
-    stall.target = FaultTarget::edge_site;
-    node_count = scenario.sites.size();
-  } else if (target == "logic:all") {
-    stall.target = FaultTarget::logic_node;
-    node_count = scenario.logic_voters + scenario.logic_learners;
-  } else {
-    std::tie(stall.target, stall.target_index) = read_fault_target(reader, scenario, site_indexes);
-    if (stall.target != FaultTarget::edge_site && stall.target != FaultTarget::logic_node) {
-      reader.throw_error("target",
-                         fmt::format("target is {:?}; expected edge:SITE_ID, edge:all, logic:N or logic:all", target));
+  const NodeRange nodes = parse_node_range(reader, "target", reader.get_string("target"), scenario, site_indexes);
+  stall.target = nodes.target;
+  for (std::size_t index = 0; index < nodes.count; ++index) {
+    NodeStall& node_stall = scenario.node_stalls.emplace_back(stall);
+    node_stall.target_index = nodes.first_index + index;
+    node_stall.start_s += stall.period_s * static_cast<double>(index) / static_cast<double>(nodes.count);
+  }
+}
+
+HostSlowdown read_host_slowdown(TomlReader& reader, const IdentifierIndex& site_indexes, const Scenario& scenario) {
+  HostSlowdown slowdown{.start_s = reader.find_real("start_s", 0, scenario.duration_s).value_or(0),
+                        .stolen_percent = reader.get_real("stolen_percent", 1, 99)};
+  slowdown.end_s = reader.find_real("end_s", slowdown.start_s, time_max_s).value_or(scenario.duration_s);
+  slowdown.slice_min_ms = reader.find_real("slice_min_ms", 0.1, delay_max_ms).value_or(slowdown.slice_min_ms);
+  slowdown.slice_max_ms = reader.find_real("slice_max_ms", slowdown.slice_min_ms, delay_max_ms)
+                              .value_or(std::max(slowdown.slice_min_ms, slowdown.slice_max_ms));
+  const std::vector<std::string> targets = reader.find_strings("targets").value_or(std::vector<std::string>{});
+  if (targets.empty()) {
+    reader.throw_error("targets", "targets must name at least one node");
+  }
+  for (const std::string& text : targets) {
+    const NodeRange nodes = parse_node_range(reader, "targets", text, scenario, site_indexes);
+    auto& indexes = nodes.target == FaultTarget::edge_site ? slowdown.site_indexes : slowdown.logic_indexes;
+    for (std::size_t index = nodes.first_index; index < nodes.first_index + nodes.count; ++index) {
+      if (std::ranges::count(indexes, index) > 0) {
+        reader.throw_error("targets", fmt::format("the target {:?} repeats a node of targets", text));
+      }
+      indexes.push_back(index);
     }
   }
-  for (std::size_t index = 0; index < node_count; ++index) {
-    NodeStall& node_stall = scenario.node_stalls.emplace_back(stall);
-    node_stall.target_index += index;
-    node_stall.start_s += stall.period_s * static_cast<double>(index) / static_cast<double>(node_count);
-  }
+  return slowdown;
 }
 
 }  // namespace
@@ -223,6 +258,9 @@ Scenario load_scenario(const std::filesystem::path& path) {
       scenario.blackout_zones.push_back(read_blackout_zone(zone, scenario));
     });
     reader.read_tables("node_stalls", [&](TomlReader& stall) { read_node_stalls(stall, site_indexes, scenario); });
+    reader.read_tables("host_slowdowns", [&](TomlReader& slowdown) {
+      scenario.host_slowdowns.push_back(read_host_slowdown(slowdown, site_indexes, scenario));
+    });
     if (const std::optional<std::filesystem::path> head_path = find_file_path(reader, "head_motion_file")) {
       scenario.head_trace = std::make_shared<const HeadTrace>(*head_path);
     }

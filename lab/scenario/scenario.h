@@ -176,6 +176,18 @@ struct NodeStall {
   double duration_s = 0;
 };
 
+/// The nodes of one host lose stolen_percent of the time from start_s to end_s, all in the same random slices. Like a
+/// NodeStall, it excuses no gap.
+struct HostSlowdown {
+  std::vector<std::size_t> site_indexes;
+  std::vector<std::size_t> logic_indexes;
+  double start_s = 0;
+  double end_s = 0;
+  double stolen_percent = 0;
+  double slice_min_ms = 1;
+  double slice_max_ms = 10;
+};
+
 struct Scenario {
   std::string name;
   std::uint64_t seed = 0;
@@ -194,6 +206,7 @@ struct Scenario {
   std::vector<double LinkParameters::*> trace_replaced_keys;
   std::vector<BlackoutZone> blackout_zones;
   std::vector<NodeStall> node_stalls;
+  std::vector<HostSlowdown> host_slowdowns;
   /// Null for the synthetic head.
   std::shared_ptr<const HeadTrace> head_trace;
 

@@ -1,6 +1,7 @@
 #include "simulator/scenario_faults.h"
 
 #include "faults/fault_targets.h"
+#include "faults/stolen_slices.h"
 #include "protocol/time.h"
 #include "simulator/active_faults.h"
 
@@ -193,6 +194,22 @@ class ScenarioFault final : public std::enable_shared_from_this<ScenarioFault>, 
   std::size_t running_count_ = 0;  ///< Of the processes that a restart has terminated.
 };
 
+void schedule_next_slice(SimulatedCluster& cluster, const HostSlowdown& slowdown,
+                         const std::shared_ptr<StolenSlices>& slices) {
+  if (const std::optional<StolenSlice> slice = slices->draw_next_slice()) {
+    const Duration duration = from_seconds(slice->end_s - slice->start_s);
+    cluster.schedule_at(from_seconds(slice->start_s), [&cluster, &slowdown, slices, duration] {
+      for (const std::size_t site_index : slowdown.site_indexes) {
+        cluster.get_sites()[site_index]->steal_cpu_time(duration);
+      }
+      for (const std::size_t logic_index : slowdown.logic_indexes) {
+        cluster.get_logic_nodes()[logic_index]->steal_cpu_time(duration);
+      }
+      schedule_next_slice(cluster, slowdown, slices);
+    });
+  }
+}
+
 }  // namespace
 
 FaultEnd start_edge_fault(SimulatedCluster& cluster, SimulatedEdge& edge, const Fault& fault) {
@@ -273,6 +290,10 @@ void schedule_scenario_faults(SimulatedCluster& cluster, FaultRecordMap& records
     for (const double time_s : list_stall_times_s(stall, cluster.get_scenario())) {
       cluster.schedule_at(from_seconds(time_s), [&server, &stall] { server.stall(from_seconds(stall.duration_s)); });
     }
+  }
+  const Scenario& scenario = cluster.get_scenario();
+  for (std::size_t index = 0; index < scenario.host_slowdowns.size(); ++index) {
+    schedule_next_slice(cluster, scenario.host_slowdowns[index], std::make_shared<StolenSlices>(scenario, index));
   }
 }
 

@@ -52,6 +52,18 @@ void SimulatedEdge::set_throwing_call(std::optional<GameCall> call) {
   throwing_call_ = call;
 }
 
+void SimulatedEdge::steal_cpu_time(Duration duration) {
+  for (std::size_t worker_index = 0; worker_index < workers_.size(); ++worker_index) {
+    if (Worker& worker = workers_[worker_index]; worker.busy_end_time > read_clock()) {
+      worker.busy_end_time += duration;
+      worker.wake_time = std::max(worker.wake_time, worker.busy_end_time);
+      // A real worker measures its busy time with the wall clock.
+      node_->record_busy_time(worker_index, duration);
+    }
+  }
+  stall(duration);
+}
+
 void SimulatedEdge::handle_game_call(GameCall call) {
   advance_cost_sum_ += call == GameCall::advance ? advance_cost_ : Duration{};
   if (call == GameCall::render && game_->get_profile().has_inline_renderers) {

@@ -50,6 +50,7 @@ class SimulatedEdge final : public SimulatedServer, private DatagramSender, priv
   [[nodiscard]] bool has_throwing_call() const { return throwing_call_.has_value(); }
   /// Gives each worker cpu_share of a core, as beside a competing process. Requires cpu_share > 0.
   void set_cpu_share(double cpu_share) { cpu_share_ = cpu_share; }
+  void steal_cpu_time(Duration duration) override;
   [[nodiscard]] SimulatedHost& get_host() { return host_; }
 
   [[nodiscard]] const SiteDescriptor& get_site() const { return settings_.site; }

@@ -24,6 +24,8 @@ class SimulatedProcess {
   void resume();
   /// Defers the events of the next duration like a pause, but the process still counts as responsive.
   void stall(Duration duration);
+  /// Like stall(), and also interrupts the work in progress, if the process models its CPU time.
+  virtual void steal_cpu_time(Duration duration) { stall(duration); }
   /// Crashes the process for good: start() no longer has an effect.
   void retire();
   /// Undoes retire(), and starts the process.

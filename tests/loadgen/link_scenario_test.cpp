@@ -220,6 +220,14 @@ TEST_F(LinkScenario, node_stalls_of_all_edges_have_evenly_spread_phases) {
                                                 testing::FieldsAre(FaultTarget::edge_site, 1, 1, 10, 2, 0.04)));
 }
 
+TEST_F(LinkScenario, a_host_slowdown_names_each_of_its_nodes_once) {
+  load("[[host_slowdowns]]\ntargets = ['edge:all', 'logic:2']\nstolen_percent = 40\nstart_s = 2");
+  EXPECT_THAT(scenario.host_slowdowns,
+              ElementsAre(testing::FieldsAre(ElementsAre(0, 1), ElementsAre(1), 2, 10, 40, 1, 10)));
+  expect_error("[[host_slowdowns]]\ntargets = ['logic:all', 'logic:2']\nstolen_percent = 40", "", "repeats a node");
+  expect_error("[[host_slowdowns]]\nstolen_percent = 40", "", "at least one node");
+}
+
 TEST_F(LinkScenario, bad_input_names_the_file_line_and_cause) {
   expect_error("round_trip_file = 'bad'", "", "scenario.toml:14: cannot read round_trip_file");
   write_file("bad", "time_ms,round_trip_ms\n5,1\n4,1\n");

@@ -42,6 +42,44 @@ TEST(SimulatedCluster, node_stalls_cause_missed_refreshes_that_no_fault_explains
   EXPECT_EQ(evaluation.get_figure("recovery_count"), 0);
 }
 
+TEST(SimulatedCluster, a_host_slowdown_takes_its_ratio_of_the_cpu_time_from_each_of_its_edges) {
+  const auto measure_core_usage = [](std::vector<std::size_t> slowed_site_indexes) {
+    Scenario scenario = create_street(2, 4);
+    for (int index = 0; index < 8; ++index) {
+      add_player(scenario, 300 * (index % 2), 300 * (index % 2));
+    }
+    scenario.host_slowdowns = {
+        {.site_indexes = std::move(slowed_site_indexes), .start_s = 1, .end_s = 4, .stolen_percent = 80}};
+    SimulatedCluster cluster(scenario, get_tiny_game());
+    const auto sum_cpu_time = [&] {
+      return cluster.get_site("s1").get_host().get_sample({}).cpu_time +
+             cluster.get_site("s2").get_host().get_sample({}).cpu_time;
+    };
+    cluster.advance_time(1s);
+    // Each edge's four players now need 96% of a core.
+    cluster.get_site("s1").set_frame_cost(4ms);
+    cluster.get_site("s2").set_frame_cost(4ms);
+    const Duration initial_cpu_time = sum_cpu_time();
+    cluster.advance_time(300ms);
+    return to_seconds(sum_cpu_time() - initial_cpu_time) / 0.3;
+  };
+  EXPECT_GT(measure_core_usage({}), 1.5);
+  EXPECT_NEAR(measure_core_usage({0, 1}), 0.4, 0.08);
+}
+
+TEST(SimulatedCluster, a_host_slowdown_excuses_no_gap) {
+  Scenario scenario = create_street(1, 6);
+  add_player(scenario, 0, 0);
+  scenario.host_slowdowns = {
+      {.site_indexes = {0}, .start_s = 2, .end_s = 3, .stolen_percent = 50, .slice_min_ms = 100, .slice_max_ms = 200}};
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.run_to_end();
+
+  const Evaluation evaluation = cluster.evaluate_run();
+  EXPECT_GT(evaluation.get_figure("missed_refreshes_percent"), 1);
+  EXPECT_EQ(evaluation.get_figure("recovery_count"), 0);
+}
+
 TEST(SimulatedCluster, injects_every_kind_of_scenario_fault) {
   Scenario scenario = create_street(3, 30);
   add_player(scenario, 80, 530);
