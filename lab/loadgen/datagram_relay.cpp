@@ -6,7 +6,7 @@
 
 #include <algorithm>
 #include <atomic>
-#include <thread>
+#include <mutex>
 
 #include "protocol/errors.h"
 #include "protocol/wire.h"
@@ -18,6 +18,20 @@ namespace {
 constexpr Duration bundle_interval = 2ms;
 constexpr std::size_t bundle_size_max = 48'000;
 constexpr std::size_t peer_count_max = 1024;
+
+/// Binds the calling thread to one core of its affinity. Linux would leave real-time threads that never run at the same
+/// time on one core.
+void bind_to_core(std::size_t core_index) {
+  cpu_set_t cores;
+  check_invariant(sched_getaffinity(0, sizeof cores, &cores) == 0, "sched_getaffinity failed with errno={}", errno);
+  core_index %= CPU_COUNT(&cores);
+  for (std::size_t core = 0, index = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &cores) && index++ != core_index) {
+      CPU_CLR(core, &cores);
+    }
+  }
+  std::ignore = sched_setaffinity(0, sizeof cores, &cores);
+}
 
 }  // namespace
 
@@ -86,7 +100,7 @@ std::uint64_t RelayClient::count_socket_drops() const {
   return counters.receive_drop_count + counters.send_drop_count;
 }
 
-/// One thread of the relay, with its port and its peers.
+/// One port of the relay, with its peers.
 class DatagramRelay::Forwarder {
  public:
   Forwarder(const DatagramRelay& relay, const Address& address);
@@ -96,8 +110,11 @@ class DatagramRelay::Forwarder {
 
   [[nodiscard]] Duration take_hold_time_max() { return hold_time_max_.exchange({}); }
 
- private:
+  /// Does nothing while another thread is in this call.
   void forward_datagrams();
+
+ private:
+  void watch_socket(const UdpSocket& socket, void* peer) const;
   void forward_bundle(const Address& peer, MutableByteView bundle);
 
   const DatagramRelay& relay_;
@@ -106,9 +123,9 @@ class DatagramRelay::Forwarder {
   BundleWriter writer_{socket_};
   /// Each peer has its own socket, so that the edges' replies find their way back.
   std::map<Address, std::unique_ptr<UdpSocket>> peer_sockets_;
-  int epoll_descriptor_;  ///< Watches peer_sockets_, most of which are empty at any time.
+  int epoll_descriptor_;  ///< Watches socket_ and peer_sockets_, most of which are empty at any time.
   std::atomic<Duration> hold_time_max_{};
-  std::jthread thread_;
+  std::mutex mutex_;
 };
 
 DatagramRelay::DatagramRelay(const Address& address, std::vector<Address> edges, std::vector<Address> peers)
@@ -117,6 +134,26 @@ DatagramRelay::DatagramRelay(const Address& address, std::vector<Address> edges,
   for (std::uint16_t index = 0; index < thread_count; ++index) {
     forwarders_.push_back(
         std::make_unique<Forwarder>(*this, Address{address.ip, static_cast<std::uint16_t>(address.port + index)}));
+  }
+  const TimePoint origin = std::chrono::steady_clock::now();
+  for (std::uint16_t index = 0; index < thread_count; ++index) {
+    threads_.emplace_back([this, index, origin](const std::stop_token& stop_token) {
+      run_thread(stop_token, index, origin - index * bundle_interval);
+    });
+  }
+}
+
+void DatagramRelay::run_thread(const std::stop_token& stop_token, std::size_t thread_index, TimePoint origin) {
+  // The relay stands for a network device, which does not wait for the edges' threads. This needs CAP_SYS_NICE.
+  const sched_param parameters{.sched_priority = 1};
+  if (sched_setscheduler(0, SCHED_FIFO, &parameters) == 0) {
+    bind_to_core(thread_index);
+  }
+  while (!stop_token.stop_requested()) {
+    const TimePoint start_time = std::chrono::steady_clock::now();
+    // All threads use one order, so that the passes of a port are evenly spaced.
+    std::ranges::for_each(forwarders_, &Forwarder::forward_datagrams);
+    std::this_thread::sleep_until(advance_on_grid(origin, thread_count * bundle_interval, start_time));
   }
 }
 
@@ -133,29 +170,32 @@ Duration DatagramRelay::take_hold_time_max() {
 DatagramRelay::Forwarder::Forwarder(const DatagramRelay& relay, const Address& address)
     : relay_(relay), address_(address), socket_(address), epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)) {
   check_invariant(epoll_descriptor_ >= 0, "epoll_create1 failed with errno={}", errno);
-  thread_ = std::jthread([this](const std::stop_token& stop_token) {
-    // The relay stands for a network device, which does not wait for the edges' threads. This needs CAP_SYS_NICE.
-    const sched_param parameters{.sched_priority = 1};
-    std::ignore = sched_setscheduler(0, SCHED_FIFO, &parameters);
-    while (!stop_token.stop_requested()) {
-      const TimePoint start_time = std::chrono::steady_clock::now();
-      forward_datagrams();
-      std::this_thread::sleep_until(start_time + bundle_interval);
-    }
-  });
+  watch_socket(socket_, nullptr);
 }
 
 DatagramRelay::Forwarder::~Forwarder() {
-  thread_ = {};
   close(epoll_descriptor_);
 }
 
+void DatagramRelay::Forwarder::watch_socket(const UdpSocket& socket, void* peer) const {
+  epoll_event event{EPOLLIN, {.ptr = peer}};
+  const int result = epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, socket.get_descriptor(), &event);
+  check_invariant(result == 0, "epoll_ctl failed with errno={}", errno);
+}
+
 void DatagramRelay::Forwarder::forward_datagrams() {
-  socket_.receive([this](const Address& peer, MutableByteView bundle) { forward_bundle(peer, bundle); });
-  std::array<epoll_event, peer_count_max> events;
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock) {
+    return;
+  }
+  std::array<epoll_event, peer_count_max + 1> events;
   const int event_count = epoll_wait(epoll_descriptor_, events.data(), events.size(), 0);
   Duration hold_time_max{};
   for (const epoll_event& event : std::span(events).first(std::max(event_count, 0))) {
+    if (event.data.ptr == nullptr) {
+      socket_.receive([this](const Address& peer, MutableByteView bundle) { forward_bundle(peer, bundle); });
+      continue;
+    }
     const auto& peer = *static_cast<const decltype(peer_sockets_)::value_type*>(event.data.ptr);
     const TimePoint now = std::chrono::steady_clock::now();
     peer.second->receive([&](const Address& edge, ByteView datagram) {
@@ -178,9 +218,7 @@ void DatagramRelay::Forwarder::forward_bundle(const Address& peer, MutableByteVi
         peer_sockets_
             .emplace(peer, std::make_unique<UdpSocket>(Address{address_.ip, 0}, UdpOptions{.has_receive_times = true}))
             .first;
-    epoll_event event{EPOLLIN, {.ptr = &*entry}};
-    const int result = epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, entry->second->get_descriptor(), &event);
-    check_invariant(result == 0, "epoll_ctl failed with errno={}", errno);
+    watch_socket(*entry->second, &*entry);
   }
   visit_bundle(bundle, [&](const Address& edge, ByteView datagram, Duration /*hold_time*/) {
     if (edge.ip == address_.ip && std::ranges::binary_search(relay_.edges_, edge)) {

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <thread>
 
 #include "protocol/time.h"
 #include "runtime/udp_socket.h"
@@ -57,8 +58,9 @@ class RelayClient {
 /// only between the addresses that it was given.
 class DatagramRelay {
  public:
-  /// Each thread listens on its own port, from that of address upward, and a RelayClient uses one of them. A single
-  /// thread builds a backlog of hundreds of milliseconds on a host that loses CPU time. See journal/remote-city.md.
+  /// The relay listens on this many ports, from that of address upward, and a RelayClient uses one of them. As many
+  /// threads take turns in serving all ports. A core that stalls between its turns thus delays datagrams by one turn,
+  /// and a backlog is forwarded on several cores. See journal/host-cost.md.
   static constexpr std::uint16_t thread_count = 4;
 
   /// edges are those of all hosts. Bundles may come from any port of peers. Throws std::system_error.
@@ -73,9 +75,12 @@ class DatagramRelay {
  private:
   class Forwarder;
 
+  void run_thread(const std::stop_token& stop_token, std::size_t thread_index, TimePoint origin);
+
   std::vector<Address> edges_;  ///< Sorted.
   std::vector<Address> peers_;
   std::vector<std::unique_ptr<Forwarder>> forwarders_;
+  std::vector<std::jthread> threads_;
 };
 
 }  // namespace twinrender

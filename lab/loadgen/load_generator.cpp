@@ -205,12 +205,9 @@ std::uint64_t run_load_generator(const Scenario& scenario, const Game& game, con
           : std::min(choose_thread_count(player_indexes.size() * scenario.estimate_frame_cost_factor()),
                      std::max<std::size_t>(player_indexes.size(), 1));
   std::deque<RecordedWorker> workers;
-  for (std::size_t thread_index = 0; thread_index < thread_count; ++thread_index) {
-    std::vector<std::size_t> share;
-    for (std::size_t position = thread_index; position < player_indexes.size(); position += thread_count) {
-      share.push_back(player_indexes[position]);
-    }
-    workers.emplace_back(worker_settings, settings, thread_index, std::move(share));
+  for (std::vector<std::size_t>& share :
+       divide_players(player_indexes, thread_count, settings.local_relay.has_value())) {
+    workers.emplace_back(worker_settings, settings, workers.size(), std::move(share));
   }
   run_workers(settings, worker_settings.start_time, workers);
 
@@ -227,6 +224,17 @@ std::uint64_t run_load_generator(const Scenario& scenario, const Game& game, con
     fmt::print(stderr, "warning: no handover was recorded, so {} is not written\n", settings.picture_path.string());
   }
   return summary.frame_count;
+}
+
+std::vector<std::vector<std::size_t>> divide_players(std::span<const std::size_t> player_indexes,
+                                                     std::size_t thread_count, bool has_relay) {
+  std::vector<std::vector<std::size_t>> shares(thread_count);
+  for (std::size_t position = 0; position < player_indexes.size(); ++position) {
+    const std::size_t thread_index =
+        has_relay ? position * thread_count / player_indexes.size() : position % thread_count;
+    shares[thread_index].push_back(player_indexes[position]);
+  }
+  return shares;
 }
 
 std::vector<std::size_t> read_player_indexes(const std::filesystem::path& path, std::size_t player_count) {

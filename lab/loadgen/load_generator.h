@@ -42,6 +42,11 @@ struct LoadGeneratorSettings {
 /// Plays the scenario against a running cluster, and writes the output. Returns the count of displayed frames.
 std::uint64_t run_load_generator(const Scenario& scenario, const Game& game, const LoadGeneratorSettings& settings);
 
+/// Returns each thread's players. Each thread has its own bundles, so with a relay, adjacent players share a thread.
+/// Otherwise they alternate, which spreads a tram's work.
+[[nodiscard]] std::vector<std::vector<std::size_t>> divide_players(std::span<const std::size_t> player_indexes,
+                                                                   std::size_t thread_count, bool has_relay);
+
 /// Reads one index into Scenario::players per line. Throws InputError with the line and cause.
 [[nodiscard]] std::vector<std::size_t> read_player_indexes(const std::filesystem::path& path, std::size_t player_count);
 

@@ -159,7 +159,8 @@ class HostRun {
   }
 
   void start_load_generator() {
-    const std::vector<std::size_t> player_indexes = select_share(placement_.player_hosts, host_index_);
+    const std::vector<std::size_t> player_indexes = relay_address_ ? select_ordered_players(placement_, host_index_)
+                                                                   : select_share(placement_.player_hosts, host_index_);
     if (player_indexes.empty() || is_resumed_) {
       return;
     }

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <numeric>
+#include <ranges>
 
 #include "scenario/site_load.h"
 
@@ -118,6 +119,18 @@ std::vector<Load> estimate_group_loads(std::span<const std::size_t> group_indexe
     }
   }
   return loads;
+}
+
+/// Returns the hosts of the cohort's servers, from the one with most of its streams.
+std::vector<std::size_t> rank_server_hosts(const Cohort& cohort, std::span<const std::size_t> group_hosts) {
+  std::map<std::size_t, double> totals;
+  for (const auto& [group_index, counts] : cohort.stream_counts) {
+    totals[group_hosts[group_index]] += std::accumulate(counts.begin(), counts.end(), 0.0);
+  }
+  std::vector<std::size_t> host_indexes;
+  std::ranges::copy(totals | std::views::keys, std::back_inserter(host_indexes));
+  std::ranges::stable_sort(host_indexes, std::greater{}, [&](std::size_t index) { return totals[index]; });
+  return host_indexes;
 }
 
 /// Greedily minimizes the sum of compute_cost() over hosts and samples.
@@ -270,9 +283,11 @@ HostAssignment balance_load(const Scenario& scenario, const ServerForecast& fore
   for (const std::size_t group_index : group_indexes) {
     assignment.server_hosts.push_back(group_hosts[group_index]);
   }
+  std::ranges::stable_sort(cohorts, {}, [&](const Cohort& cohort) { return rank_server_hosts(cohort, group_hosts); });
   for (const Cohort& cohort : cohorts) {
     for (const std::size_t player_index : cohort.player_indexes) {
       assignment.player_hosts[player_index] = cohort.host_index.value_or(0);
+      assignment.player_order.push_back(player_index);
     }
   }
   return assignment;

@@ -9,6 +9,8 @@ namespace twinrender {
 struct HostAssignment {
   std::vector<std::size_t> server_hosts;
   std::vector<std::size_t> player_hosts;
+  /// All player indexes. Those whose servers share a host are adjacent.
+  std::vector<std::size_t> player_order;
 };
 
 /// Balances the expected cost of sessions, players and packets between hosts over the whole run, in proportion to the

@@ -41,6 +41,13 @@ std::vector<std::size_t> select_share(std::span<const std::size_t> assigned_host
   return indexes;
 }
 
+std::vector<std::size_t> select_ordered_players(const Placement& placement, std::size_t host_index) {
+  std::vector<std::size_t> indexes;
+  std::ranges::copy_if(placement.player_order, std::back_inserter(indexes),
+                       [&](std::size_t index) { return placement.player_hosts[index] == host_index; });
+  return indexes;
+}
+
 Placement compute_placement(const Scenario& scenario, std::span<const Host> hosts) {
   const std::vector<std::size_t> dedicated_hosts = select_hosts(hosts, HostRole::logic);
   const std::vector<std::size_t> logic_hosts = dedicated_hosts.empty() ? select_server_hosts(hosts) : dedicated_hosts;
@@ -53,6 +60,7 @@ Placement compute_placement(const Scenario& scenario, std::span<const Host> host
   HostAssignment assignment = balance_load(scenario, forecast, hosts);
   placement.site_hosts = std::move(assignment.server_hosts);
   placement.player_hosts = std::move(assignment.player_hosts);
+  placement.player_order = std::move(assignment.player_order);
   for (std::size_t fault_index = 0; fault_index < scenario.faults.size(); ++fault_index) {
     const Fault& fault = scenario.faults[fault_index];
     if (fault.target == FaultTarget::handover_source || fault.target == FaultTarget::handover_destination) {

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include "runtime/address_text.h"
@@ -12,9 +13,13 @@ namespace {
 
 constexpr Duration delivery_timeout = 30s;
 
+/// Tests that share a machine use the same ports on different addresses.
+Address get_edge_host() {
+  return resolve_address(fmt::format("127.2.{}.{}:1", getpid() / 254 % 254, getpid() % 254 + 1));
+}
+
 TEST(DatagramRelay, carries_datagrams_both_ways_and_only_to_known_edges) {
-  // Tests that share a machine use the same ports on different addresses.
-  const Address edge_host = resolve_address(fmt::format("127.2.{}.{}:1", getpid() / 254 % 254, getpid() % 254 + 1));
+  const Address edge_host = get_edge_host();
   const Address player_host = resolve_address("127.0.0.3:1");
   UdpSocket edge({edge_host.ip, 0});
   UdpSocket other_service({edge_host.ip, 0});
@@ -54,6 +59,21 @@ TEST(DatagramRelay, carries_datagrams_both_ways_and_only_to_known_edges) {
   EXPECT_EQ(sizes, std::vector<std::size_t>(3, 1000));
   EXPECT_GT(relay.take_hold_time_max(), Duration{});
   EXPECT_EQ(other_service.receive([](const Address&, ByteView) {}), 0U);
+}
+
+TEST(DatagramRelay, wakes_once_per_bundle_interval) {
+  const auto count_sleeps = [] {
+    rusage usage{};
+    getrusage(RUSAGE_SELF, &usage);
+    return usage.ru_nvcsw;
+  };
+  const DatagramRelay relay({get_edge_host().ip, 9000}, {}, {});
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  const auto initial_count = count_sleeps();
+  std::this_thread::sleep_for(500ms);
+  const auto sleep_count = count_sleeps() - initial_count;
+  // The margin covers the threads' start, and a sanitizer's own thread.
+  EXPECT_LE(sleep_count, (std::chrono::steady_clock::now() - start_time) / 2ms + 100);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "client/sites/site_selector.h"
+#include "loadgen/load_generator.h"
 #include "protocol/errors.h"
 #include "runner/output_directory.h"
 #include "runner/scenario_cluster.h"
@@ -141,6 +142,35 @@ TEST(Placement, shares_servers_among_edge_hosts_and_players_among_player_hosts) 
   // The mean is 300. A random placement uses all 100 pairs, each of which costs bundles.
   EXPECT_THAT(session_counts, testing::Each(testing::AllOf(testing::Ge(200), testing::Le(400))));
   EXPECT_LE(host_pairs.size(), 60);
+}
+
+TEST(Placement, threads_of_a_player_host_exchange_bundles_with_different_edge_hosts) {
+  const Scenario scenario = generate_scenario({.player_count = 3000, .players_per_server = 60});
+  std::vector<Host> hosts(8, {"edge", "edge", HostRole::edge});
+  hosts.insert(hosts.end(), 8, {"player", "player", HostRole::player});
+  const Placement placement = compute_placement(scenario, hosts);
+  const ServerForecast forecast(scenario);
+  // Returns the expected bundles per interval of 2 ms, in which a stream has a datagram with a probability of 0.12.
+  const auto estimate_bundle_count = [&](bool has_relay) {
+    double bundle_count = 0;
+    for (std::size_t host_index = 8; host_index < hosts.size(); ++host_index) {
+      for (const auto& share : divide_players(select_ordered_players(placement, host_index), 3, has_relay)) {
+        std::map<std::size_t, int> stream_counts;
+        for (const std::size_t player_index : share) {
+          if (const std::optional<std::size_t> server_index = forecast.find_server_index(player_index, 30)) {
+            ++stream_counts[placement.site_hosts[*server_index]];
+          }
+        }
+        for (const auto& [edge_host_index, stream_count] : stream_counts) {
+          bundle_count += 1 - std::pow(0.88, stream_count);
+        }
+      }
+    }
+    return bundle_count;
+  };
+  EXPECT_LT(estimate_bundle_count(true), 0.7 * estimate_bundle_count(false));
+  EXPECT_EQ(std::set(placement.player_order.begin(), placement.player_order.end()).size(), scenario.players.size());
+  EXPECT_EQ(placement.player_order.size(), scenario.players.size());
 }
 
 TEST(ScenarioCluster, spreads_feeds_over_learners_first_and_gives_every_node_its_own_port) {
