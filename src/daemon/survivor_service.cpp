@@ -4,12 +4,12 @@
 #include <unistd.h>
 
 #include <asio/io_context.hpp>
-#include <asio/ip/udp.hpp>
 #include <asio/post.hpp>
 #include <future>
 
 #include "daemon/admin_client.h"
 #include "daemon/admin_server.h"
+#include "daemon/directory_location.h"
 #include "daemon/keys.h"
 #include "daemon/own_address.h"
 #include "daemon/status_json.h"
@@ -53,20 +53,6 @@ std::filesystem::path check_owner(std::filesystem::path directory) {
         fmt::format("{} belongs to uid={}; run `recover` as that user", directory.string(), status.st_uid));
   }
   return directory;
-}
-
-/// Returns whether a socket of this machine can bind the host of address_text.
-bool is_own_host(std::string_view address_text) {
-  asio::io_context io_context;
-  asio::ip::udp::socket socket(io_context);
-  try {
-    const asio::ip::udp::endpoint endpoint(asio::ip::make_address(format_host(resolve_address(address_text))), 0);
-    socket.open(endpoint.protocol());
-    socket.bind(endpoint);
-  } catch (const std::runtime_error&) {
-    return false;
-  }
-  return true;
 }
 
 /// A locked directory of log files.
@@ -119,10 +105,9 @@ class LocalSurvivor final : public SurvivorHandle {
     }
   }
 
-  /// The log does not record a move, so it lists the address of the machine on which an old directory remains.
   void check_for_move(const LogicConfig& node) {
     const Member* listed = find_member(directory_.load_log().get_log().get_latest_members(), node.id);
-    if (listed != nullptr && listed->address != node.address && !is_own_host(node.address)) {
+    if (may_have_left_directory(node, listed != nullptr ? listed->address : node.address)) {
       defect_ = fmt::format("may be left from the move to address={} (run `recover --serve {}` there)", node.address,
                             node.id);
     }

@@ -14,6 +14,6 @@ foreach(test_path ${test_paths})
     string(REGEX MATCH "test_[a-z0-9_]+" method ${definition})
     add_test(NAME operations.${method} COMMAND ${TWINRENDER_PYTHON} -B ${test_path} -k *.${method})
     set_tests_properties(operations.${method} PROPERTIES
-      ENVIRONMENT "${environment}" PROCESSORS 2 SKIP_REGULAR_EXPRESSION "OK \\(skipped")
+      ENVIRONMENT "${environment}" PROCESSORS 2 SKIP_RETURN_CODE 77 SKIP_REGULAR_EXPRESSION "OK \\(skipped")
   endforeach()
 endforeach()
