@@ -94,6 +94,14 @@ void add_loadgen_command(CLI::App& app, CommandContext& context) {
   command->add_option_function<std::string>(
       "--relay", [&settings](const std::string& text) { settings.local_relay = resolve_address(text); },
       "This host's relay, as started by run --relay");
+  command->add_option_function<std::vector<std::string>>(
+      "--reference-relay",
+      [&settings](const std::vector<std::string>& texts) {
+        for (const std::string& text : texts) {
+          settings.reference_relays.push_back(resolve_address(text));
+        }
+      },
+      "The relays of hosts without edges, whose heartbeats reveal this host's stalls");
   command->add_option("--start-unix-us", arguments->start_unix_us, "Wall-clock time of scenario time 0; default: now")
       ->check(CLI::Range(std::int64_t{0}, std::int64_t{1} << 52U));
   command->callback([arguments, &context] { context.exit_status = run_loadgen(*arguments, context.game) ? 0 : 1; });

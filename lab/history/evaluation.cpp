@@ -47,6 +47,8 @@ bool has_valid_indexes(const Scenario& scenario, const PlayerSummary& player) {
          std::ranges::all_of(
              player.late_decode_gaps, [&](const LateDecodeGap& gap) { return gap.site_index < site_count; }) &&
          std::ranges::all_of(
+             player.host_stall_gaps, [&](const LateDecodeGap& gap) { return gap.site_index < site_count; }) &&
+         std::ranges::all_of(
              player.attempts,
              [&](const AttemptEntry& attempt) {
                return std::max(attempt.source_site_index, attempt.destination_site_index) < site_count;
@@ -180,6 +182,14 @@ std::vector<Figure> compute_figures(const Scenario& scenario, const HistorySumma
       {"freeze_with_late_decodes_p99_ms",
        has_decode_times ? get_percentile(totals.completed_freezes_with_late_decodes_ms, 99) : std::nullopt},
       {"late_decodes_percent", get_percent(summary.measured_late_decode_count, summary.measured_decode_count)},
+      {"freeze_with_host_stalls_p99_ms", get_percentile(totals.completed_freezes_with_host_stalls_ms, 99)},
+      {"frozen_handovers_with_host_stalls_percent",
+       get_percent(std::ranges::count_if(totals.completed_freezes_with_host_stalls_ms,
+                                         [](double freeze_ms) { return freeze_ms > 0; }),
+                   completed_count)},
+      {"missed_refreshes_with_host_stalls_percent",
+       get_percent(totals.missed_refresh_count + summary.measured_host_stall_frame_count,
+                   totals.missed_refresh_count + measured_count)},
       {"handover_count", completed_count},
       {"handovers_per_s",
        round_decimal(static_cast<double>((completed_count - totals.sibling_handover_count) * second_us) / measured_us,

@@ -31,6 +31,7 @@ struct HistoryChecker::Player {
   /// The display_us of the latest frame, and whether it was decoded after that time.
   std::optional<std::int64_t> last_display_us;
   bool was_decoded_late = false;
+  bool was_delayed_by_host = false;  ///< See PlayerSummary::host_stall_gaps.
   PoseAgeLog pose_ages;
 
   [[nodiscard]] Tick get_tick() const { return run.first_tick + run.frame_count - 1; }
@@ -165,15 +166,22 @@ void HistoryChecker::measure_frame(Player& player, const FrameRecord& frame) {
 void HistoryChecker::measure_decode(Player& player, const FrameRecord& frame) {
   const bool is_late = frame.decoded_us > frame.display_us;
   const std::int64_t refresh_us = std::llrint(refresh_interval_us);
-  std::vector<LateDecodeGap>& gaps = player.summary.late_decode_gaps;
-  if (is_late && !player.was_decoded_late) {
-    gaps.push_back({{player.last_display_us.value_or(frame.display_us - refresh_us)}, player.run.site_index});
-  }
-  if (is_late || player.was_decoded_late) {
-    gaps.back().interval.end_us = frame.display_us + (is_late ? refresh_us : 0);
-  }
+  const auto extend_gaps = [&](std::vector<LateDecodeGap>& gaps, bool& was_missed, bool is_missed) {
+    if (is_missed && !was_missed) {
+      gaps.push_back({{player.last_display_us.value_or(frame.display_us - refresh_us)}, player.run.site_index});
+    }
+    if (std::exchange(was_missed, is_missed) || is_missed) {
+      gaps.back().interval.end_us = frame.display_us + (is_missed ? refresh_us : 0);
+    }
+  };
+  const bool is_delayed_by_host =
+      frame.host_stall_us > 0 && frame.received_us + frame.host_stall_us > frame.display_us - device_latch_time / 1us;
+  extend_gaps(player.summary.late_decode_gaps, player.was_decoded_late, is_late);
+  extend_gaps(player.summary.host_stall_gaps, player.was_delayed_by_host, is_delayed_by_host);
   player.last_display_us = frame.display_us;
-  player.was_decoded_late = is_late;
+  if (is_delayed_by_host && static_cast<double>(frame.display_us) >= warmup_us_) {
+    ++summary_.measured_host_stall_frame_count;
+  }
   if (frame.decoded_us && static_cast<double>(frame.display_us) >= warmup_us_) {
     ++summary_.measured_decode_count;
     summary_.measured_late_decode_count += is_late ? 1 : 0;
@@ -234,12 +242,14 @@ void HistoryChecker::record_leave(std::size_t player_index) {
   if (const std::optional<std::int64_t> created_us = player.inputs.finish()) {
     player.summary.unacknowledged_created_us = {*created_us};
   }
-  std::erase_if(player.summary.late_decode_gaps, [&](const LateDecodeGap& gap) {
+  const auto is_outside_handovers = [&](const LateDecodeGap& gap) {
     return std::ranges::none_of(player.summary.attempts, [&](const AttemptEntry& attempt) {
       return attempt.kind == AttemptKind::handover && attempt.outcome == AttemptOutcome::completed &&
              get_freeze_window(attempt).overlaps(to_time_interval(gap.interval));
     });
-  });
+  };
+  std::erase_if(player.summary.late_decode_gaps, is_outside_handovers);
+  std::erase_if(player.summary.host_stall_gaps, is_outside_handovers);
   player.pose_ages.flush_runs(player.summary.attempts, warmup_us_, summary_.handover_pose_age_ms);
   std::ranges::sort(player.summary.attempts, {}, &AttemptEntry::start_us);
   summary_.players.push_back(std::move(player.summary));

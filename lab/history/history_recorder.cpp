@@ -66,7 +66,7 @@ class TableWriter {
         frames_(frames_path_,
                 "player_id,display_us,received_us,pose_us,tick,state_tick,site_id,stream_epoch,input_sequence,"
                 "input_digest,decoded_us,view_error_deg,gap_cause,is_verified,is_corrupt,displayed_view_error_deg,"
-                "is_uncovered"),
+                "is_uncovered,host_stall_us"),
         inputs_(get_path(directory, "inputs", name), "player_id,sequence,kind,payload_hex,created_us,ack_us,ack_tick"),
         handovers_(get_path(directory, "handovers", name),
                    "player_id,kind,source_site_id,destination_site_id,start_us,switch_us,end_us,outcome,reason,"
@@ -135,7 +135,7 @@ class TableWriter {
                       event.site_id, frame.stream_epoch, frame.input_sequence, frame.input_digest, frame.decoded_us,
                       frame.view_error_deg, frame.gap_cause ? get_name(*frame.gap_cause) : "",
                       frame.is_verified ? 1 : 0, frame.is_corrupt ? 1 : 0, frame.displayed_view_error_deg,
-                      frame.is_uncovered ? 1 : 0);
+                      frame.is_uncovered ? 1 : 0, frame.host_stall_us);
   }
 
   void write(std::string_view player_id, const HandoverRecord& handover) {

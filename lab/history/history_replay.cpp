@@ -8,6 +8,7 @@
 
 #include "history/capacity_check.h"
 #include "history/csv_fields.h"
+#include "history/definitions.h"
 #include "history/history_checker.h"
 #include "history/history_tables.h"
 
@@ -82,6 +83,7 @@ class TableReplayer {
     const std::optional<std::size_t> is_corrupt = reader.find_column("is_corrupt");
     const std::optional<std::size_t> displayed_view_error_deg = reader.find_column("displayed_view_error_deg");
     const std::optional<std::size_t> is_uncovered = reader.find_column("is_uncovered");
+    const std::optional<std::size_t> host_stall_us = reader.find_column("host_stall_us");
     absl::flat_hash_set<std::size_t> player_indexes;
     while (reader.read_row()) {
       const std::size_t player_index = get_player_index(reader, player_id);
@@ -99,7 +101,8 @@ class TableReplayer {
            reader.find_number<std::uint32_t>(is_verified, 0, 1) == 1U,
            reader.find_number<std::uint32_t>(is_corrupt, 0, 1) == 1U,
            reader.find_number(displayed_view_error_deg, 0.0, 180.0),
-           reader.find_number<std::uint32_t>(is_uncovered, 0, 1) == 1U});
+           reader.find_number<std::uint32_t>(is_uncovered, 0, 1) == 1U,
+           reader.find_number<std::int64_t>(host_stall_us, 0, 60 * second_us).value_or(0)});
     }
     return player_indexes;
   }

@@ -45,7 +45,8 @@ PlayerEvaluator::PlayerEvaluator(const Scenario& scenario, std::span<const Fault
 
 void PlayerEvaluator::evaluate_player(const PlayerSummary& player) {
   evaluate_gaps(player);
-  evaluate_late_decodes(player);
+  late_decode_gaps_ = explain_gaps(player, player.late_decode_gaps);
+  host_stall_gaps_ = explain_gaps(player, player.host_stall_gaps);
   evaluate_blackouts(player);
   check_acknowledgements(player);
   check_attempt_records(player);
@@ -120,13 +121,15 @@ void PlayerEvaluator::add_gap(const PlayerSummary& player, const FrameRun& prece
   gap_max_ms = std::max(gap_max_ms, length_ms);
 }
 
-void PlayerEvaluator::evaluate_late_decodes(const PlayerSummary& player) {
-  late_decode_gaps_.clear();
-  for (const LateDecodeGap& gap : player.late_decode_gaps) {
+std::vector<PlayerEvaluator::Gap> PlayerEvaluator::explain_gaps(const PlayerSummary& player,
+                                                                std::span<const LateDecodeGap> gaps) const {
+  std::vector<Gap> explained_gaps;
+  for (const LateDecodeGap& gap : gaps) {
     const TimeInterval interval = to_time_interval(gap.interval);
-    late_decode_gaps_.push_back(
+    explained_gaps.push_back(
         {interval, schedule_.explain_gap(player.player_index, gap.site_index, interval, FreezeCause::unknown).cause});
   }
+  return explained_gaps;
 }
 
 void PlayerEvaluator::evaluate_blackouts(const PlayerSummary& player) {
@@ -232,6 +235,8 @@ void PlayerEvaluator::evaluate_handover(const AttemptEntry& attempt) {
     totals_.completed_freezes_ms.push_back(freeze_ms);
     totals_.completed_freezes_with_late_decodes_ms.push_back(
         std::max(freeze_ms, get_longest_freeze_ms(late_decode_gaps_, window, false)));
+    totals_.completed_freezes_with_host_stalls_ms.push_back(
+        std::max(freeze_ms, get_longest_freeze_ms(host_stall_gaps_, window, false)));
     totals_.unfiltered_completed_freezes_ms.push_back(get_longest_freeze_ms(gaps_, window, true));
   } else if (attempt.outcome == AttemptOutcome::cancelled) {
     totals_.cancelled_freezes_ms.push_back(get_longest_freeze_ms(gaps_, window, false));

@@ -20,6 +20,7 @@ struct PlayerTotals {
   std::vector<double> cancelled_freezes_ms;
   std::vector<double> unexplained_recovery_freezes_ms;
   std::vector<double> completed_freezes_with_late_decodes_ms;
+  std::vector<double> completed_freezes_with_host_stalls_ms;
   /// With every gap.
   std::vector<double> unfiltered_completed_freezes_ms;
   std::vector<double> unfiltered_attempt_freezes_ms;  ///< Completed and cancelled handovers, and recoveries.
@@ -64,7 +65,7 @@ class PlayerEvaluator {
   GapExplanation check_gap(const PlayerSummary& player, std::optional<std::size_t> site_index, const TimeInterval& gap,
                            FreezeCause observed_cause);
   void add_gap(const PlayerSummary& player, const FrameRun& preceding_run, double end_us);
-  void evaluate_late_decodes(const PlayerSummary& player);
+  [[nodiscard]] std::vector<Gap> explain_gaps(const PlayerSummary& player, std::span<const LateDecodeGap> gaps) const;
   void evaluate_blackouts(const PlayerSummary& player);
   void check_acknowledgements(const PlayerSummary& player);
   void check_attempt_records(const PlayerSummary& player);
@@ -89,6 +90,7 @@ class PlayerEvaluator {
   // Of the current player.
   std::vector<Gap> gaps_;
   std::vector<Gap> late_decode_gaps_;
+  std::vector<Gap> host_stall_gaps_;
 };
 
 }  // namespace twinrender

@@ -27,6 +27,8 @@ struct FrameRecord {
   bool is_corrupt = false;
   std::optional<double> displayed_view_error_deg;  ///< After reprojection, and absent without it.
   bool is_uncovered = false;                       ///< The reprojected frame lacks a part of the display.
+  /// The stall of the player's host that has been subtracted from received_us. See IngressStallMeter.
+  std::int64_t host_stall_us = 0;
 };
 
 enum class InputKind : std::uint8_t { tap, move };

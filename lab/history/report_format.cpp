@@ -160,6 +160,9 @@ std::string format_figures_text(const Evaluation& evaluation) {
                                  "freeze_p99_ms", "freeze_p999_ms", "freeze_nothing_excluded_p99_ms");
   text += format_line("", "p99 with late decodes {} ms ({}% of frames)", "freeze_with_late_decodes_p99_ms",
                       "late_decodes_percent");
+  text += format_line("", "p99 with the stalls of players' hosts {} ms ({}% frozen, {}% of refreshes missed)",
+                      "freeze_with_host_stalls_p99_ms", "frozen_handovers_with_host_stalls_percent",
+                      "missed_refreshes_with_host_stalls_percent");
   text += fmt::format("{:<17}Devices ask for a frame {} ms before the refresh, and never stall themselves.\n", "",
                       device_latch_time / 1ms);
   text += format_freezes_text(evaluation.freezes);

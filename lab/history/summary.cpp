@@ -40,6 +40,7 @@ void HistorySummary::merge(HistorySummary other) {
     get_histograms()[index]->merge(*other.get_histograms()[index]);
   }
   verified_frame_count += other.verified_frame_count;
+  measured_host_stall_frame_count += other.measured_host_stall_frame_count;
   measured_decode_count += other.measured_decode_count;
   measured_late_decode_count += other.measured_late_decode_count;
   for (const ReasonCount& addition : other.reason_counts) {

@@ -64,6 +64,8 @@ struct PlayerSummary {
   /// Acknowledgements come in order, so the first such input decides the verdict. Format versions 1 and 2 hold all.
   std::vector<std::int64_t> unacknowledged_created_us;
   std::vector<LateDecodeGap> late_decode_gaps;  ///< At least those in the windows of completed handovers.
+  /// The same for the frames that were in time only after FrameRecord::host_stall_us was subtracted.
+  std::vector<LateDecodeGap> host_stall_gaps;
   std::vector<SummaryInterval> blackouts;
   std::optional<std::uint64_t> received_byte_count;
   std::string load_generator_name;  ///< The stem of the file that read_summary() has read.
@@ -147,6 +149,8 @@ struct HistorySummary {
   /// Both count only reprojected frames.
   Histogram displayed_view_error_hundredths;
   std::uint64_t uncovered_frame_count = 0;
+  /// The frames that were in time only after FrameRecord::host_stall_us was subtracted.
+  std::uint64_t measured_host_stall_frame_count = 0;
 
   void add_reason_count(const ReasonCount& addition);
   void add_gate_failure_count(const GateFailureCount& addition);

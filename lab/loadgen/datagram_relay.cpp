@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cstring>
 #include <mutex>
 
 #include "protocol/errors.h"
@@ -18,6 +19,10 @@ namespace {
 constexpr Duration bundle_interval = 2ms;
 constexpr std::size_t bundle_size_max = 48'000;
 constexpr std::size_t peer_count_max = 1024;
+constexpr Duration subscription_interval = 250ms;
+constexpr Duration subscription_timeout = 2s;
+/// The send time, in nanoseconds and in the byte order of the hosts.
+using BundleHeader = std::int64_t;
 
 /// Binds the calling thread to one core of its affinity. Linux would leave real-time threads that never run at the same
 /// time on one core.
@@ -36,7 +41,8 @@ void bind_to_core(std::size_t core_index) {
 }  // namespace
 
 void visit_bundle(ByteView bundle, absl::FunctionRef<void(const Address&, ByteView, Duration)> visit) {
-  for (WireReader reader(bundle); !reader.get_remainder().empty();) {
+  for (WireReader reader(bundle.subspan(std::min(bundle.size(), sizeof(BundleHeader))));
+       !reader.get_remainder().empty();) {
     Address edge;
     ByteView datagram;
     Duration hold_time{};
@@ -47,13 +53,18 @@ void visit_bundle(ByteView bundle, absl::FunctionRef<void(const Address&, ByteVi
   }
 }
 
-void BundleWriter::add_datagram(const Address& destination, const Address& edge, ByteView datagram,
-                                Duration hold_time) {
+Bytes& BundleWriter::open_bundle(const Address& destination) {
   const auto entry = bundles_.try_emplace(destination).first;
-  Bytes& bundle = entry->second;
-  if (bundle.empty()) {
+  if (entry->second.empty()) {
+    entry->second.resize(sizeof(BundleHeader));
     pending_bundles_.push_back(entry);
   }
+  return entry->second;
+}
+
+void BundleWriter::add_datagram(const Address& destination, const Address& edge, ByteView datagram,
+                                Duration hold_time) {
+  Bytes& bundle = open_bundle(destination);
   WireWriter{bundle}(edge, datagram, Compact(hold_time));
   if (bundle.size() >= bundle_size_max) {
     flush();
@@ -61,7 +72,9 @@ void BundleWriter::add_datagram(const Address& destination, const Address& edge,
 }
 
 void BundleWriter::flush() {
+  const BundleHeader header = std::chrono::steady_clock::now().time_since_epoch() / 1ns;
   for (const auto& entry : pending_bundles_) {
+    std::memcpy(entry->second.data(), &header, sizeof header);
     socket_.send_datagram(entry->first, entry->second);
     entry->second.clear();
   }
@@ -69,27 +82,46 @@ void BundleWriter::flush() {
   socket_.flush();
 }
 
-RelayClient::RelayClient(const Address& local_relay)
+RelayClient::RelayClient(const Address& local_relay, std::vector<Address> references)
     : local_relay_(local_relay),
       socket_(Address{local_relay.ip, 0}, {.has_receive_times = true}),
-      relay_port_(local_relay.port + socket_.get_local_address().port % DatagramRelay::thread_count) {}
+      relay_port_(local_relay.port + socket_.get_local_address().port % DatagramRelay::thread_count),
+      references_(std::move(references)) {}
 
 void RelayClient::send_datagram(const Address& edge, ByteView datagram) {
   writer_.add_datagram({edge.ip, relay_port_}, edge, datagram, {});
 }
 
-void RelayClient::flush(TimePoint now) {
-  if (now - flush_time_ >= bundle_interval * 3 / 4) {
-    flush_time_ = now;
-    writer_.flush();
+bool RelayClient::flush(TimePoint now) {
+  if (now - flush_time_ < bundle_interval * 3 / 4) {
+    return false;
   }
+  flush_time_ = now;
+  if (now - subscription_time_ >= subscription_interval) {
+    subscription_time_ = now;
+    for (const Address& reference : references_) {
+      writer_.open_bundle({reference.ip, relay_port_});
+    }
+  }
+  writer_.flush();
+  return true;
 }
 
 void RelayClient::receive(DatagramHandler handler, std::size_t bundle_count_max) {
   socket_.receive(
-      [&](const Address&, ByteView bundle) {
+      [&](const Address& source, ByteView bundle) {
+        BundleHeader header = -1;
+        if (bundle.size() >= sizeof header) {
+          std::memcpy(&header, bundle.data(), sizeof header);
+        }
+        // The upper bound keeps differences of times from overflowing.
+        if (header < 0 || header > std::numeric_limits<BundleHeader>::max() / 4) {
+          return;
+        }
+        const TimePoint receive_time = socket_.get_receive_time();
+        const Duration correction = stall_meter_.record_bundle(source, header * 1ns, receive_time);
         visit_bundle(bundle, [&](const Address& edge, ByteView datagram, Duration hold_time) {
-          handler(edge, datagram, socket_.get_receive_time(), hold_time);
+          handler(edge, datagram, {receive_time - correction, hold_time, correction});
         });
       },
       bundle_count_max);
@@ -116,6 +148,7 @@ class DatagramRelay::Forwarder {
  private:
   void watch_socket(const UdpSocket& socket, void* peer) const;
   void forward_bundle(const Address& peer, MutableByteView bundle);
+  void add_heartbeats();
 
   const DatagramRelay& relay_;
   Address address_;
@@ -123,6 +156,8 @@ class DatagramRelay::Forwarder {
   BundleWriter writer_{socket_};
   /// Each peer has its own socket, so that the edges' replies find their way back.
   std::map<Address, std::unique_ptr<UdpSocket>> peer_sockets_;
+  std::map<Address, TimePoint> subscription_times_;  ///< By peer.
+  TimePoint heartbeat_time_ = distant_past;
   int epoll_descriptor_;  ///< Watches socket_ and peer_sockets_, most of which are empty at any time.
   std::atomic<Duration> hold_time_max_{};
   std::mutex mutex_;
@@ -205,10 +240,31 @@ void DatagramRelay::Forwarder::forward_datagrams() {
     });
   }
   hold_time_max_ = std::max(hold_time_max_.load(), hold_time_max);
+  add_heartbeats();
   writer_.flush();
 }
 
+void DatagramRelay::Forwarder::add_heartbeats() {
+  if (subscription_times_.empty()) {
+    return;
+  }
+  const TimePoint now = std::chrono::steady_clock::now();
+  if (now - heartbeat_time_ >= heartbeat_interval - bundle_interval / 2) {
+    heartbeat_time_ = now;
+    std::erase_if(subscription_times_, [&](const auto& entry) { return now - entry.second > subscription_timeout; });
+    for (const auto& [peer, subscription_time] : subscription_times_) {
+      writer_.open_bundle(peer);
+    }
+  }
+}
+
 void DatagramRelay::Forwarder::forward_bundle(const Address& peer, MutableByteView bundle) {
+  if (bundle.size() == sizeof(BundleHeader)) {
+    if (subscription_times_.size() < peer_count_max && std::ranges::count(relay_.peers_, peer.ip, &Address::ip) > 0) {
+      subscription_times_[peer] = std::chrono::steady_clock::now();
+    }
+    return;
+  }
   auto entry = peer_sockets_.find(peer);
   if (entry == peer_sockets_.end()) {
     if (peer_sockets_.size() == peer_count_max || std::ranges::count(relay_.peers_, peer.ip, &Address::ip) == 0) {

@@ -6,12 +6,14 @@
 #include <memory>
 #include <thread>
 
-#include "protocol/time.h"
+#include "loadgen/delay_queue.h"
+#include "loadgen/ingress_stall_meter.h"
 #include "runtime/udp_socket.h"
 
 namespace twinrender {
 
-/// Calls visit(edge, datagram, hold_time) for each datagram in bundle.
+/// A bundle starts with its send time on the sender's clock. One without datagrams subscribes to a relay's heartbeats,
+/// or is such a heartbeat. Calls visit(edge, datagram, hold_time) for each datagram in bundle.
 void visit_bundle(ByteView bundle, absl::FunctionRef<void(const Address&, ByteView, Duration)> visit);
 
 /// Collects datagrams, each with the address of its edge and the time that it has waited, into one bundle per
@@ -21,6 +23,8 @@ class BundleWriter {
   explicit BundleWriter(UdpSocket& socket) : socket_(socket) {}
 
   void add_datagram(const Address& destination, const Address& edge, ByteView datagram, Duration hold_time);
+  /// Has the next flush() send a bundle to destination, even if it is empty. Returns that bundle.
+  Bytes& open_bundle(const Address& destination);
   void flush();
 
  private:
@@ -32,19 +36,19 @@ class BundleWriter {
 /// A load generator thread's side: reaches the edges of other hosts through those hosts' relays.
 class RelayClient {
  public:
-  /// The datagram's bundle has arrived at receive_time, and the datagram had waited hold_time for it.
-  using DatagramHandler =
-      absl::FunctionRef<void(const Address& edge, ByteView datagram, TimePoint receive_time, Duration hold_time)>;
+  using DatagramHandler = absl::FunctionRef<void(const Address& edge, ByteView datagram, const ArrivalTimes& times)>;
 
-  /// local_relay is this host's address, and the first port on which every host's relay listens.
-  explicit RelayClient(const Address& local_relay);
+  /// local_relay is this host's address, and the first port on which every host's relay listens. references are the
+  /// hosts that send heartbeats; see IngressStallMeter.
+  explicit RelayClient(const Address& local_relay, std::vector<Address> references = {});
 
   [[nodiscard]] bool is_remote(const Address& edge) const { return edge.ip != local_relay_.ip; }
   void send_datagram(const Address& edge, ByteView datagram);
-  /// Sends the bundles if they are due.
-  void flush(TimePoint now);
+  /// Sends the bundles if they are due, and returns whether they were.
+  bool flush(TimePoint now);
   void receive(DatagramHandler handler, std::size_t bundle_count_max);
   [[nodiscard]] std::uint64_t count_socket_drops() const;
+  [[nodiscard]] IngressStallMeter& get_stall_meter() { return stall_meter_; }
 
  private:
   Address local_relay_;
@@ -52,6 +56,9 @@ class RelayClient {
   std::uint16_t relay_port_;
   BundleWriter writer_{socket_};
   TimePoint flush_time_ = distant_past;
+  std::vector<Address> references_;
+  TimePoint subscription_time_ = distant_past;
+  IngressStallMeter stall_meter_{references_};
 };
 
 /// A host's side: exchanges bundles with the other hosts' load generators and datagrams with its own edges. It forwards

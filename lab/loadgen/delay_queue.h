@@ -28,10 +28,21 @@ class BufferPool {
   std::vector<Bytes> buffers_;
 };
 
+/// When a datagram has reached the host.
+struct ArrivalTimes {
+  TimePoint receive_time;
+  /// A relay has held the datagram for this long before. That time counts towards the link's delay.
+  Duration hold_time{};
+  /// The host's own stall, which has been subtracted from receive_time. See IngressStallMeter.
+  Duration correction{};
+};
+
 struct DelayedDatagram {
   TimePoint arrival_time;
   Bytes data;
   Address peer;
+  TimePoint entry_time;           ///< When the datagram entered the link.
+  Duration arrival_correction{};  ///< See ArrivalTimes.
 };
 
 /// The datagrams inside one direction of an emulated link, by arrival time and then by insertion.

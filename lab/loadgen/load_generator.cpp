@@ -195,6 +195,7 @@ std::uint64_t run_load_generator(const Scenario& scenario, const Game& game, con
       .start_time = Clock::now() + (start_time - system_clock::now()),
       .overlap_recorder = settings.picture_path.empty() ? nullptr : &overlap_recorder,
       .local_relay = settings.local_relay,
+      .reference_relays = settings.reference_relays,
       .capture_directory = settings.capture_directory,
       .captured_player_index = settings.player_indexes.empty() ? 0 : settings.player_indexes.front()};
 

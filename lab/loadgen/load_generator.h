@@ -27,6 +27,8 @@ struct LoadGeneratorSettings {
   /// This host's DatagramRelay. With it, traffic to other hosts takes about a twentieth of the packets. It is off
   /// because it adds up to 2 ms each way; turn it on if the network limits the packet rate. See journal/full-city.md.
   std::optional<Address> local_relay;
+  /// The relays of hosts without edges, whose heartbeats reveal this host's stalls. See IngressStallMeter.
+  std::vector<Address> reference_relays;
   /// Empty for no picture.
   std::filesystem::path picture_path;
   /// Receives the encoded streams of the first of player_indexes, unless it is empty. See create_capturing_codec().

@@ -12,6 +12,11 @@ void PlayerRecorder::record_input(TimePoint now, InputSequence sequence, InputKi
   context_.history.record_input(player_index_, sequence, kind, payload, to_scenario_us(now));
 }
 
+void PlayerRecorder::record_arrival_correction(TimePoint now, TimePoint uncorrected_time) {
+  std::erase_if(corrected_arrivals_, [&](const auto& arrival) { return arrival.first < now - 1s; });
+  corrected_arrivals_.emplace_back(now, uncorrected_time);
+}
+
 void PlayerRecorder::record_refresh(TimePoint display_time, const std::optional<PresentedFrame>& frame,
                                     const std::optional<Reprojection>& reprojection, TimePoint decoded_time,
                                     const ViewPose& true_pose, std::optional<FreezeCause> gap_cause) {
@@ -26,6 +31,13 @@ void PlayerRecorder::record_refresh(TimePoint display_time, const std::optional<
     finish_resumption(AttemptOutcome::completed, display_time);
   }
   ++context_.counters.frame_count;
+  // A frame also needs the shards and the references that arrived before its last datagram.
+  TimePoint uncorrected_time = frame->receive_time;
+  for (const auto& [time, uncorrected_arrival_time] : corrected_arrivals_) {
+    uncorrected_time =
+        time <= frame->receive_time ? std::max(uncorrected_time, uncorrected_arrival_time) : uncorrected_time;
+  }
+  std::erase_if(corrected_arrivals_, [&](const auto& arrival) { return arrival.second < frame->receive_time; });
   context_.history.record_frame(
       player_index_,
       {.display_us = to_scenario_us(display_time),
@@ -44,7 +56,8 @@ void PlayerRecorder::record_refresh(TimePoint display_time, const std::optional<
        .is_corrupt = frame->integrity == FrameIntegrity::corrupt,
        .displayed_view_error_deg =
            reprojection ? std::optional(compute_view_error_deg(reprojection->pose, true_pose)) : std::nullopt,
-       .is_uncovered = reprojection && !reprojection->is_covered});
+       .is_uncovered = reprojection && !reprojection->is_covered,
+       .host_stall_us = to_scenario_us(uncorrected_time) - to_scenario_us(frame->receive_time)});
 }
 
 void PlayerRecorder::record_event(TimePoint now, const ClientEvent& event) {

@@ -18,6 +18,8 @@ class PlayerRecorder {
   void record_refresh(TimePoint display_time, const std::optional<PresentedFrame>& frame,
                       const std::optional<Reprojection>& reprojection, TimePoint decoded_time,
                       const ViewPose& true_pose, std::optional<FreezeCause> gap_cause);
+  /// The client receives a datagram at now that would have arrived at uncorrected_time. See IngressStallMeter.
+  void record_arrival_correction(TimePoint now, TimePoint uncorrected_time);
   /// size is the UDP payload of a datagram from an edge.
   void count_datagram(std::size_t size) { received_byte_count_ += size; }
   void record_event(TimePoint now, const ClientEvent& event);
@@ -41,6 +43,8 @@ class PlayerRecorder {
   std::string site_id_;
   std::uint32_t epoch_offset_ = 0;
   std::uint64_t sequence_offset_ = 0;
+  /// The arguments of record_arrival_correction() of about the last second, in order.
+  std::vector<std::pair<TimePoint, TimePoint>> corrected_arrivals_;
   /// From a rollback until the new client's first frame.
   std::unique_ptr<HandoverRecord> resumption_;
 };

@@ -37,7 +37,8 @@ PlayerWorker::PlayerWorker(const PlayerWorkerSettings& settings, std::vector<std
     : settings_(settings),
       context_(settings.scenario, settings.game, settings.sites, history),
       player_indexes_(std::move(player_indexes)),
-      relay_(settings.local_relay ? std::make_unique<RelayClient>(*settings.local_relay) : nullptr),
+      relay_(settings.local_relay ? std::make_unique<RelayClient>(*settings.local_relay, settings.reference_relays)
+                                  : nullptr),
       event_timers_(player_indexes_.size(), Clock::now()),
       uplink_timers_(player_indexes_.size(), Clock::now()),
       limiter_(Clock::now()),
@@ -66,16 +67,24 @@ TimePoint PlayerWorker::run_pass() {
   if (should_stop_) {
     remove_players(poll_time);
   }
+  if (relay_ && poll_time - usual_send_lag_max > pass_time_) {
+    relay_->get_stall_meter().record_cpu_stall(poll_time);
+  }
   create_players(poll_time);
   receive_datagrams();
-  const TimePoint step_time = std::min<TimePoint>(poll_time, event_timers_.get_time() + step_duration_max);
+  const TimePoint ingress_time = update_ingress_time(poll_time);
+  // The postponed taps are created before any are postponed again, so that a worker with a standing lag still taps.
+  if (event_timers_.get_time() > tap_time_min_ || ingress_time < poll_time) {
+    tap_time_min_ = poll_time - usual_send_lag_max;
+  }
+  const TimePoint step_time =
+      std::clamp<TimePoint>(ingress_time, event_timers_.get_time(), event_timers_.get_time() + step_duration_max);
+  unflushed_time_ = std::min(unflushed_time_, poll_time);
   run_events(step_time);
   send_datagrams();
   const bool is_last_pass = finished_count_ == player_indexes_.size();
-  if (relay_) {
-    // The last pass sends the last players' releases.
-    relay_->flush(is_last_pass ? poll_time + 1s : poll_time);
-  }
+  // The last pass sends the last players' releases.
+  flush_datagrams(is_last_pass ? poll_time + 1s : poll_time);
   if (const TimePoint now = Clock::now();
       limiter_.record_pass(now, now - poll_time, now - step_time, players_.size() - finished_count_)) {
     shed_count_ = shed_players(now);
@@ -85,7 +94,43 @@ TimePoint PlayerWorker::run_pass() {
   progress_.counters = context_.counters;
   progress_.shed_player_count = shed_count_;
   progress_.lag_max = std::max(progress_.lag_max, std::exchange(lag_max_, {}));
-  return is_last_pass ? never : step_time + poll_interval;
+  const TimePoint due_time = (step_time < ingress_time ? step_time : poll_time) + poll_interval;
+  pass_time_ = std::max(due_time, Clock::now());
+  return is_last_pass ? never : due_time;
+}
+
+TimePoint PlayerWorker::update_ingress_time(TimePoint poll_time) {
+  if (!relay_) {
+    return poll_time;
+  }
+  IngressStallMeter& meter = relay_->get_stall_meter();
+  if (const std::optional<IngressStallMeter::Stall> stall = meter.take_ended_stall()) {
+    // Whatever has stopped the inbound path has probably stopped the outbound one too.
+    record_send_stall(stall->start_time, stall->end_time);
+  }
+  return meter.get_complete_time(poll_time);
+}
+
+void PlayerWorker::flush_datagrams(TimePoint now) {
+  for (SharedSocket& shared : sockets_) {
+    shared.socket.flush();
+  }
+  if (relay_ && !relay_->flush(now)) {
+    return;
+  }
+  // The thread may have stalled after its players had passed on their datagrams.
+  if (const TimePoint end_time = Clock::now(); end_time - unflushed_time_ > 2 * usual_send_lag_max) {
+    record_send_stall(unflushed_time_, end_time);
+  }
+  unflushed_time_ = never;
+}
+
+void PlayerWorker::record_send_stall(TimePoint start_time, TimePoint end_time) {
+  for (const auto& player : players_) {
+    if (player) {
+      player->record_send_stall(start_time, end_time);
+    }
+  }
 }
 
 void PlayerWorker::create_players(TimePoint now) {
@@ -142,7 +187,7 @@ void PlayerWorker::receive_datagrams() {
   for (SharedSocket& shared : sockets_) {
     shared.socket.receive(
         [&](const Address& source, ByteView datagram) {
-          handle_datagram(source, datagram, shared.socket.get_receive_time(), {});
+          handle_datagram(source, datagram, {shared.socket.get_receive_time()});
         },
         [&](std::span<const ByteView> datagrams) {
           for (const ByteView datagram : datagrams) {
@@ -168,13 +213,12 @@ std::optional<std::uint32_t> PlayerWorker::find_slot_index(ByteView datagram) co
   return slot_index < players_.size() ? std::optional<std::uint32_t>(slot_index) : std::nullopt;
 }
 
-void PlayerWorker::handle_datagram(const Address& source, ByteView datagram, TimePoint receive_time,
-                                   Duration hold_time) {
+void PlayerWorker::handle_datagram(const Address& source, ByteView datagram, const ArrivalTimes& times) {
   const std::optional<std::uint32_t> slot_index = find_slot_index(datagram);
   if (!slot_index) {
     ++context_.counters.discarded_datagram_count;
   } else if (SimulatedPlayer* player = players_[*slot_index].get()) {
-    player->handle_datagram(receive_time, source, datagram, hold_time);
+    player->handle_datagram(times, source, datagram);
     event_timers_.schedule(*slot_index, player->get_event_time());
   }
 }
@@ -198,6 +242,7 @@ void PlayerWorker::run_events(TimePoint step_time) {
     if (SimulatedPlayer& player = *players_[slot_index]; player.get_event_time() <= step_time) {
       const TimePoint now = Clock::now();
       record_lag(now - player.get_event_time());
+      player.postpone_taps(tap_time_min_);
       player.run_events(now, step_time);
     }
     schedule_player(slot_index);
@@ -217,9 +262,6 @@ void PlayerWorker::send_datagrams() {
       player.send_uplink_datagrams(now);
     }
     schedule_player(slot_index);
-  }
-  for (SharedSocket& shared : sockets_) {
-    shared.socket.flush();
   }
 }
 

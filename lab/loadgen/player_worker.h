@@ -27,6 +27,7 @@ struct PlayerWorkerSettings {
   OverlapRecorder* overlap_recorder = nullptr;  ///< Optional.
   /// See LoadGeneratorSettings.
   std::optional<Address> local_relay;
+  std::vector<Address> reference_relays;
   std::filesystem::path capture_directory;
   std::size_t captured_player_index = 0;
 };
@@ -73,13 +74,18 @@ class PlayerWorker {
   void create_players(TimePoint now);
   void remove_players(TimePoint now);
   void receive_datagrams();
-  void handle_datagram(const Address& source, ByteView datagram, TimePoint receive_time, Duration hold_time);
+  void handle_datagram(const Address& source, ByteView datagram, const ArrivalTimes& times);
   /// Returns nothing unless datagram names a player that has joined.
   [[nodiscard]] std::optional<std::uint32_t> find_slot_index(ByteView datagram) const;
   /// Fills due_slot_indexes_ with the unfinished players whose timers expire by time.
   void collect_due_players(TimerWheel& timers, TimePoint time);
   void run_events(TimePoint step_time);
   void send_datagrams();
+  void flush_datagrams(TimePoint now);
+  /// Returns the time up to which the clients may run, after the sockets were read until poll_time.
+  [[nodiscard]] TimePoint update_ingress_time(TimePoint poll_time);
+  /// See SimulatedPlayer::record_send_stall().
+  void record_send_stall(TimePoint start_time, TimePoint end_time);
   void record_lag(Duration lag);
   /// Sets both timers of a player, or destroys it if it has finished.
   void schedule_player(std::uint32_t slot_index);
@@ -99,6 +105,10 @@ class PlayerWorker {
   std::size_t finished_count_ = 0;
   TimerWheel event_timers_;
   TimerWheel uplink_timers_;
+  TimePoint tap_time_min_ = distant_past;  ///< See SimulatedPlayer::postpone_taps().
+  TimePoint pass_time_ = never;            ///< When the current pass was due.
+  /// The start of the first pass whose datagrams have not been flushed.
+  TimePoint unflushed_time_ = never;
   std::vector<std::uint32_t> due_slot_indexes_;
   PlayerLimiter limiter_;
   std::size_t shed_count_ = 0;

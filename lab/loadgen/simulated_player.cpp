@@ -47,12 +47,11 @@ SimulatedPlayer::SimulatedPlayer(PlayerContext& context, std::size_t player_inde
   update_event_time();
 }
 
-void SimulatedPlayer::handle_datagram(TimePoint receive_time, const Address& source, ByteView datagram,
-                                      Duration hold_time) {
+void SimulatedPlayer::handle_datagram(const ArrivalTimes& times, const Address& source, ByteView datagram) {
   if (client_ && !has_left_) {
     recorder_.count_datagram(datagram.size());
-    downlink_time_ = std::max(downlink_time_, receive_time - hold_time);
-    transmit(downlink_time_, LinkDirection::downlink, source, datagram, receive_time);
+    downlink_time_ = std::max(downlink_time_, times.receive_time - times.hold_time);
+    transmit(downlink_time_, LinkDirection::downlink, source, datagram, times.receive_time, times.correction);
     if (queued_handshake_count_ > 0) {
       update_event_time();
     }
@@ -67,7 +66,7 @@ void SimulatedPlayer::send_segments(const Address& destination, ByteView data, s
 }
 
 void SimulatedPlayer::transmit(TimePoint now, LinkDirection direction, const Address& peer, ByteView datagram,
-                               TimePoint arrival_time_min) {
+                               TimePoint arrival_time_min, Duration arrival_correction) {
   DelayQueue& queue = direction == LinkDirection::uplink ? uplink_ : downlink_;
   const LinkSite* site = context_.find_site(peer);
   if (site == nullptr || queue.is_full()) {
@@ -75,7 +74,8 @@ void SimulatedPlayer::transmit(TimePoint now, LinkDirection direction, const Add
     return;
   }
   for (const Duration arrival_time : link_.transmit(now - start_time_, direction, *site, datagram.size())) {
-    queue.push({std::max(start_time_ + arrival_time, arrival_time_min), context_.buffers.copy_data(datagram), peer});
+    queue.push({std::max(start_time_ + arrival_time, arrival_time_min), context_.buffers.copy_data(datagram), peer, now,
+                arrival_correction});
     queued_handshake_count_ += direction == LinkDirection::downlink && is_handshake(datagram) ? 1 : 0;
   }
 }
@@ -89,7 +89,14 @@ void SimulatedPlayer::update_event_time() {
   }
   const TimePoint handshake_time = queued_handshake_count_ > 0 ? downlink_.get_next_time() : never;
   event_time_ = std::max(client_time_, std::min({client_deadline_, display_time_ - options_.latch_time, move_time_,
-                                                 tap_time_, leave_time_, handshake_time}));
+                                                 std::max(tap_time_, tap_time_min_), leave_time_, handshake_time}));
+}
+
+void SimulatedPlayer::postpone_taps(TimePoint time) {
+  if (time > std::max(tap_time_min_, event_time_)) {
+    tap_time_min_ = time;
+    update_event_time();
+  }
 }
 
 void SimulatedPlayer::run_events(TimePoint now, TimePoint read_time) {
@@ -106,6 +113,10 @@ void SimulatedPlayer::run_events(TimePoint now, TimePoint read_time) {
     } else {
       client_time_ = event_time_;
       run_event();
+      // The client must learn of the delay before it judges the replies.
+      if (uplink_.get_next_time() < now - usual_send_lag_max) {
+        send_uplink_datagrams(now);
+      }
     }
     if (client_) {
       poll_events();
@@ -122,12 +133,31 @@ void SimulatedPlayer::run_events(TimePoint now, TimePoint read_time) {
 void SimulatedPlayer::send_uplink_datagrams(TimePoint now) {
   while (uplink_.get_next_time() <= now) {
     DelayedDatagram datagram = uplink_.pop();
+    if (datagram.entry_time != sent_datagrams_.back().entry_time) {
+      std::shift_left(sent_datagrams_.begin(), sent_datagrams_.end(), 1);
+    }
+    sent_datagrams_.back() = {datagram.entry_time, datagram.arrival_time, now};
+    report_send_delay(sent_datagrams_.back(), now);
     if (now - datagram.arrival_time <= host_lag_max) {
       sender_.send_datagram(datagram.peer, datagram.data);
     } else {
       ++context_.counters.discarded_datagram_count;
     }
     context_.buffers.release_buffer(std::move(datagram.data));
+  }
+}
+
+void SimulatedPlayer::record_send_stall(TimePoint start_time, TimePoint end_time) {
+  for (const SentDatagram& datagram : sent_datagrams_) {
+    if (datagram.send_time >= start_time) {
+      report_send_delay(datagram, std::max(end_time, datagram.send_time));
+    }
+  }
+}
+
+void SimulatedPlayer::report_send_delay(const SentDatagram& datagram, TimePoint departure_time) {
+  if (const Duration delay = departure_time - datagram.arrival_time; delay > usual_send_lag_max) {
+    client_->record_send_delay(datagram.entry_time, delay);
   }
 }
 
@@ -154,6 +184,9 @@ void SimulatedPlayer::deliver_datagram() {
   DelayedDatagram datagram = downlink_.pop();
   queued_handshake_count_ -= queued_handshake_count_ > 0 && is_handshake(datagram.data) ? 1 : 0;
   client_time_ = std::max(client_time_, datagram.arrival_time);
+  if (datagram.arrival_correction > Duration{}) {
+    recorder_.record_arrival_correction(client_time_, datagram.arrival_time + datagram.arrival_correction);
+  }
   client_->handle_datagram(client_time_, datagram.data);
   context_.buffers.release_buffer(std::move(datagram.data));
 }
@@ -170,9 +203,10 @@ void SimulatedPlayer::run_event() {
       create_input(InputKind::move, encode_move(*position));
     }
     move_time_ = advance_on_grid(move_time_, move_interval, now);
-  } else if (now >= tap_time_) {
+  } else if (now >= std::max(tap_time_, tap_time_min_)) {
     create_input(InputKind::tap, context_.game.encode_tap(head_.get_pose(now)));
-    schedule_tap();
+    // A postponed tap does not lower the rate.
+    schedule_tap(now == tap_time_min_ ? tap_time_ : now);
   } else if (now < display_time_ - options_.latch_time) {
     send_backlog();
     if (options_.has_pose_tracker) {
@@ -186,7 +220,7 @@ void SimulatedPlayer::run_event() {
 
 void SimulatedPlayer::join() {
   create_client();
-  schedule_tap();
+  schedule_tap(client_time_);
   ++context_.counters.active_player_count;
 }
 
@@ -264,9 +298,9 @@ Bytes SimulatedPlayer::encode_move(PlanePosition position) const {
   return twinrender::encode_move(context_.game, player_, to_seconds(client_time_ - start_time_), position);
 }
 
-void SimulatedPlayer::schedule_tap() {
-  const double tap_s = draw_next_tap_s(player_.taps, to_seconds(client_time_ - start_time_), random_);
-  tap_time_ = std::max(client_time_ + 1ns, start_time_ + from_seconds(tap_s));
+void SimulatedPlayer::schedule_tap(TimePoint previous_time) {
+  const double tap_s = draw_next_tap_s(player_.taps, to_seconds(previous_time - start_time_), random_);
+  tap_time_ = std::max(previous_time + 1ns, start_time_ + from_seconds(tap_s));
 }
 
 void SimulatedPlayer::create_input(InputKind kind, Bytes payload) {

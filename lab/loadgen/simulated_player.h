@@ -7,6 +7,9 @@
 
 namespace twinrender {
 
+/// A host that runs on time sends a datagram up to this late, since it polls.
+inline constexpr Duration usual_send_lag_max = 2ms;
+
 struct PlayerOptions {
   SessionCredentials credentials;
   /// Scenario time 0 on the player's clock.
@@ -38,16 +41,19 @@ struct PlayerOptions {
 /// Plays one ScenarioPlayer with the real Client behind an EmulatedLink, without I/O. Its behavior depends only on
 /// Scenario::seed, player_index and the calls. Calls come from one thread, with a time that never decreases.
 ///
-/// The client sees each event at its scheduled time, however late handle_timeout() runs. A late host delays or
-/// loses uplink datagrams, and its late decodes are recorded. The device itself never stalls.
+/// The client sees each event at its scheduled time, however late handle_timeout() runs, and late decodes are recorded.
+/// A late host cannot send on time. The client learns when its datagrams have really left, so it does not react as if
+/// the service were late. See journal/load-generator-stalls.md.
 class SimulatedPlayer final : private DatagramSender {
  public:
   /// sender receives each uplink datagram once it has passed the link.
   SimulatedPlayer(PlayerContext& context, std::size_t player_index, PlayerOptions options, DatagramSender& sender);
 
-  /// The host has received datagram at receive_time, after a relay had held it for hold_time. That time counts
-  /// towards the link's delay. May advance the deadline.
-  void handle_datagram(TimePoint receive_time, const Address& source, ByteView datagram, Duration hold_time = {});
+  /// May advance the deadline.
+  void handle_datagram(const ArrivalTimes& times, const Address& source, ByteView datagram);
+  void handle_datagram(TimePoint receive_time, const Address& source, ByteView datagram) {
+    handle_datagram(ArrivalTimes{receive_time}, source, datagram);
+  }
   void handle_timeout(TimePoint now, TimePoint read_time = never) {
     run_events(now, read_time);
     send_uplink_datagrams(now);
@@ -57,9 +63,13 @@ class SimulatedPlayer final : private DatagramSender {
 
   /// The client runs at most until read_time, up to which the host has passed on the received datagrams.
   void run_events(TimePoint now, TimePoint read_time);
+  /// The host has been unable to send until time. The taps that are due before then are created at time.
+  void postpone_taps(TimePoint time);
   [[nodiscard]] TimePoint get_event_time() const { return event_time_; }
   /// Sends the datagrams that have passed the link.
   void send_uplink_datagrams(TimePoint now);
+  /// The datagrams that were passed to the sender from start_time on have left the host only at end_time.
+  void record_send_stall(TimePoint start_time, TimePoint end_time);
   [[nodiscard]] TimePoint get_uplink_time() const { return uplink_.get_next_time(); }
 
   /// These start the first cache misses of handle_datagram(), run_events() and send_uplink_datagrams(), so that those
@@ -86,9 +96,16 @@ class SimulatedPlayer final : private DatagramSender {
   [[nodiscard]] Client* get_client() { return client_.get(); }
 
  private:
+  struct SentDatagram {
+    TimePoint entry_time = distant_past;  ///< See DelayedDatagram.
+    TimePoint arrival_time = distant_past;
+    TimePoint send_time = distant_past;  ///< When the sender received it.
+  };
+
   void send_segments(const Address& destination, ByteView data, std::size_t segment_size) override;
   void transmit(TimePoint now, LinkDirection direction, const Address& peer, ByteView datagram,
-                TimePoint arrival_time_min);
+                TimePoint arrival_time_min, Duration arrival_correction = {});
+  void report_send_delay(const SentDatagram& datagram, TimePoint departure_time);
 
   void update_event_time();
   void run_event();
@@ -99,7 +116,7 @@ class SimulatedPlayer final : private DatagramSender {
   void leave();
   void present_frame();
   [[nodiscard]] Bytes encode_move(PlanePosition position) const;
-  void schedule_tap();
+  void schedule_tap(TimePoint previous_time);
   void create_input(InputKind kind, Bytes payload);
   void send_backlog();
 
@@ -121,7 +138,10 @@ class SimulatedPlayer final : private DatagramSender {
   TimePoint display_time_;
   TimePoint move_time_;
   TimePoint tap_time_ = never;
+  TimePoint tap_time_min_ = distant_past;  ///< See postpone_taps().
   TimePoint leave_time_;
+  /// The latest come last. Those of one call of the client share an element.
+  std::array<SentDatagram, 3> sent_datagrams_;
   MutableByteView pixels_;  ///< Lies in PlayerContext::pixels.
   HeadMotion head_;
   PlayerRecorder recorder_;

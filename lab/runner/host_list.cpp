@@ -78,6 +78,18 @@ std::vector<std::size_t> select_player_hosts(std::span<const Host> hosts) {
   return indexes;
 }
 
+std::vector<std::size_t> select_reference_hosts(std::span<const Host> hosts, std::size_t host_index) {
+  std::vector<std::size_t> indexes;
+  for (const HostRole role : {HostRole::player, HostRole::logic}) {
+    for (std::size_t distance = 1; distance < hosts.size() && indexes.size() < 3; ++distance) {
+      if (const std::size_t index = (host_index + distance) % hosts.size(); hosts[index].role == role) {
+        indexes.push_back(index);
+      }
+    }
+  }
+  return indexes.size() >= 2 ? indexes : std::vector<std::size_t>{};
+}
+
 std::string format_host_address(const Host& host, std::size_t port) {
   return host.address.find(':') == std::string::npos ? fmt::format("{}:{}", host.address, port)
                                                      : fmt::format("[{}]:{}", host.address, port);

@@ -31,6 +31,9 @@ struct Host {
 [[nodiscard]] std::vector<std::size_t> select_server_hosts(std::span<const Host> hosts);
 /// Returns the hosts of the roles district and player.
 [[nodiscard]] std::vector<std::size_t> select_player_hosts(std::span<const Host> hosts);
+/// Returns up to three other hosts without edges, as references for the IngressStallMeter of a host with players. It
+/// returns none if there are fewer than two. Player hosts come first, since no fault of a scenario affects them.
+[[nodiscard]] std::vector<std::size_t> select_reference_hosts(std::span<const Host> hosts, std::size_t host_index);
 
 /// Returns address:port, with brackets around an IPv6 address.
 [[nodiscard]] std::string format_host_address(const Host& host, std::size_t port);

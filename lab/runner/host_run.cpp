@@ -120,11 +120,13 @@ class HostRun {
     std::ranges::transform(config_.edges, std::back_inserter(edges),
                            [](const EdgeConfig& edge) { return resolve_address(edge.address); });
     relay_address_ = resolve_relay_address(hosts_[host_index_]);
-    if (!cluster_.get_edges().empty()) {
-      std::vector<Address> peers;
-      for (const std::size_t host_index : select_player_hosts(hosts_)) {
-        peers.push_back(resolve_relay_address(hosts_[host_index]));
-      }
+    std::vector<Address> peers;
+    bool is_reference = false;
+    for (const std::size_t host_index : select_player_hosts(hosts_)) {
+      peers.push_back(resolve_relay_address(hosts_[host_index]));
+      is_reference |= std::ranges::count(select_reference_hosts(hosts_, host_index), host_index_) > 0;
+    }
+    if (is_reference || !cluster_.get_edges().empty()) {
       relay_.emplace(*relay_address_, std::move(edges), std::move(peers));
     }
   }
@@ -175,6 +177,9 @@ class HostRun {
                                        fmt::format("--start-unix-us={}", result_.start_unix_us)};
     if (relay_address_) {
       arguments.push_back("--relay=" + format_address(*relay_address_));
+      for (const std::size_t host_index : select_reference_hosts(hosts_, host_index_)) {
+        arguments.push_back("--reference-relay=" + format_address(resolve_relay_address(hosts_[host_index])));
+      }
     }
     if (settings_.is_history_enabled) {
       arguments.emplace_back("--history");

@@ -63,6 +63,11 @@ void SimulatedDevice::suspend(Duration duration) {
   execute([this, duration] { player_.suspend_until(read_clock() + duration); });
 }
 
+void SimulatedDevice::steal_cpu_time(Duration duration) {
+  player_.postpone_taps(read_clock() + duration - usual_send_lag_max);
+  stall(duration);
+}
+
 void SimulatedDevice::cut_radio(Duration duration) {
   record_outage(duration, false);
   radio_return_time_ = std::max(radio_return_time_, read_clock() + duration);

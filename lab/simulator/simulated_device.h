@@ -42,6 +42,8 @@ class SimulatedDevice final : public SimulatedProcess, private DatagramSender {
   void set_refresh_interval(Duration refresh_interval) { player_.set_refresh_interval(refresh_interval); }
   /// Suspends the application. Datagrams wait in its socket.
   void suspend(Duration duration);
+  /// Stalls the host as a load generator's does, which must not stall the device.
+  void steal_cpu_time(Duration duration) override;
   /// Between pause() and resume(), a step back by the pause makes it a system suspension.
   void step_monotonic_clock(Duration step) { get_clock().step_monotonic_clock(step); }
   /// Drops every datagram in both directions.

@@ -68,6 +68,10 @@ class Client::Implementation {
       return true;
     }
     opened->reply.prefix.tag = *tag;
+    const TimePoint send_time(opened->reply.prefix.send_time);
+    if (const SendLog::Entry sent = delayed_sends.find_latest_entry(send_time); sent.send_time == send_time) {
+      opened->reply.prefix.send_time = std::min(send_time + sent.delay, now).time_since_epoch();
+    }
     if (const Stream* source = attempts.get_source()) {
       history_filter.record_state_tick(source->get_status().state_tick);
     }
@@ -124,6 +128,7 @@ class Client::Implementation {
   std::array<std::optional<StreamRoute>, 4> recent_routes;  ///< Of the latest streams.
   FlowMonitor flows;
   HistoryFilter history_filter;
+  SendLog delayed_sends;
   AttemptStateMachine attempts{context};
   Presenter presenter{context, attempts};
   OutageReporter outages{context};
@@ -276,6 +281,19 @@ void Client::handle_timeout(TimePoint now) {
                                      : now + retransmission_interval;
   client.deadline =
       std::clamp(std::min(request_time, client.attempts.get_deadline(now)), now + 1ns, now + 2 * tick_period);
+}
+
+void Client::record_send_delay(TimePoint send_time, Duration delay) {
+  Implementation& client = *implementation_;
+  if (!client.delayed_sends.try_set_delay(send_time, delay)) {
+    client.delayed_sends.add_entry({send_time, delay});
+  }
+  client.requester.record_send_delay(send_time, delay);
+  for (Stream* stream : client.attempts.get_streams()) {
+    if (stream != nullptr) {
+      stream->record_send_delay(send_time, delay);
+    }
+  }
 }
 
 TimePoint Client::get_deadline() const {

@@ -52,6 +52,9 @@ class Client {
   /// Decrypts in place.
   void handle_datagram(TimePoint now, MutableByteView datagram);
   void handle_timeout(TimePoint now);
+  /// The host has kept the datagrams of the calls at send_time for delay in total. The client then does not take that
+  /// time for a delay of the path or the edge. Call it before passing on the replies.
+  void record_send_delay(TimePoint send_time, Duration delay);
   /// May change with every other call.
   [[nodiscard]] TimePoint get_deadline() const;
   /// When it rises, the host sends from a new local port, and keeps receiving on the last open_flow_count_max.

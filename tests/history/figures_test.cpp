@@ -81,6 +81,29 @@ TEST(Figures, count_a_late_decode_as_a_missed_refresh_beside_the_headline) {
   expect_figures(test, {{"freeze_p99_ms", 16.666}, {"freeze_with_late_decodes_p99_ms", 49.999}});
 }
 
+TEST(Figures, count_a_subtracted_host_stall_beside_the_headline) {
+  TestHistory test;
+  const auto set_uncorrected_arrival = [&](int index, std::int64_t margin_us) {
+    FrameRecord& frame = test.get_frame(index);
+    frame.received_us = frame.display_us - 10'000;
+    frame.host_stall_us = 10'000 - margin_us;
+  };
+  set_uncorrected_arrival(340, 2000);
+  expect_figures(test, {{"freeze_with_host_stalls_p99_ms", 0}, {"missed_refreshes_with_host_stalls_percent", 0}});
+  set_uncorrected_arrival(340, 1999);
+  set_uncorrected_arrival(341, -5000);
+  expect_figures(test, {{"freeze_p99_ms", 0},
+                        {"missed_refreshes_percent", 0},
+                        {"freeze_with_host_stalls_p99_ms", 33.333},
+                        {"frozen_handovers_with_host_stalls_percent", 100},
+                        {"missed_refreshes_with_host_stalls_percent", 0.1754}});
+  const TemporaryDirectory directory;
+  write_summary(directory.get_path() / "p.bin", test.summarize());
+  const HistorySummary summary = read_summary(directory.get_path() / "p.bin");
+  EXPECT_EQ(summary.players.at(0).host_stall_gaps, test.summarize().players.at(0).host_stall_gaps);
+  EXPECT_EQ(summary.measured_host_stall_frame_count, 2);
+}
+
 TEST(Figures, count_a_freeze_before_the_request) {
   TestHistory test;
   test.remove_frames(320, 322);

@@ -47,8 +47,8 @@ TEST(DatagramRelay, carries_datagrams_both_ways_and_only_to_known_edges) {
   wait_until(
       [&] {
         client.receive(
-            [&](const Address& source, ByteView datagram, TimePoint receive_time, Duration hold_time) {
-              EXPECT_GE(receive_time - hold_time, send_time - 100us);
+            [&](const Address& source, ByteView datagram, const ArrivalTimes& times) {
+              EXPECT_GE(times.receive_time - times.hold_time, send_time - 100us);
               EXPECT_EQ(source, edge.get_local_address());
               sizes.push_back(datagram.size());
             },
@@ -59,6 +59,23 @@ TEST(DatagramRelay, carries_datagrams_both_ways_and_only_to_known_edges) {
   EXPECT_EQ(sizes, std::vector<std::size_t>(3, 1000));
   EXPECT_GT(relay.take_hold_time_max(), Duration{});
   EXPECT_EQ(other_service.receive([](const Address&, ByteView) {}), 0U);
+}
+
+TEST(DatagramRelay, sends_heartbeats_only_to_peers_that_have_subscribed) {
+  const Address relay_address{get_edge_host().ip, 9000};
+  const Address player_host = resolve_address("127.0.0.3:1");
+  const DatagramRelay relay(relay_address, {}, {player_host});
+  UdpSocket subscriber({player_host.ip, 0});
+  UdpSocket stranger(resolve_address("127.0.0.4:0"));
+  for (UdpSocket* socket : {&stranger, &subscriber}) {
+    BundleWriter writer(*socket);
+    writer.open_bundle(relay_address);
+    writer.flush();
+  }
+  std::size_t heartbeat_count = 0;
+  wait_until([&] { return (heartbeat_count += subscriber.receive([](const Address&, ByteView) {})) >= 10; },
+             delivery_timeout);
+  EXPECT_EQ(stranger.receive([](const Address&, ByteView) {}), 0U);
 }
 
 TEST(DatagramRelay, wakes_once_per_bundle_interval) {

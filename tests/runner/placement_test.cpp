@@ -202,6 +202,14 @@ TEST(HostList, ignores_spaces_around_fields) {
   EXPECT_EQ(host.name + host.address, "ah");
 }
 
+TEST(HostList, references_of_a_host_are_other_hosts_without_edges) {
+  std::vector<Host> hosts{
+      {.role = HostRole::logic}, {.role = HostRole::district}, {.role = HostRole::edge}, {.role = HostRole::player}};
+  EXPECT_THAT(select_reference_hosts(hosts, 3), testing::IsEmpty());
+  hosts.resize(6, {.role = HostRole::player});
+  EXPECT_THAT(select_reference_hosts(hosts, 4), testing::ElementsAre(5, 3, 0));
+}
+
 TEST(HostList, names_the_line_and_cause_of_an_error) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "hosts.csv";

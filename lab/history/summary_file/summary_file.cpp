@@ -8,7 +8,7 @@
 namespace twinrender {
 namespace {
 
-constexpr std::uint32_t summary_format_version = 4;
+constexpr std::uint32_t summary_format_version = 5;
 constexpr unsigned read_chunk_size = 1U << 20U;
 
 /// Returns nothing unless the whole file decompresses with a valid checksum.
@@ -36,13 +36,21 @@ bool read_coded_fields(WireReader& reader, HistorySummary& summary) {
   return columns.is_valid();
 }
 
+/// players are in the order of code_summary().
+void visit_version_5_fields(HistorySummary& summary, std::vector<PlayerSummary>& players, auto& visit) {
+  visit(summary.measured_host_stall_frame_count);
+  for (PlayerSummary& player : players) {
+    visit(player.host_stall_gaps);
+  }
+}
+
 }  // namespace
 
 void write_summary(const std::filesystem::path& path, HistorySummary summary) {
   NumberColumns columns;
   BitCoder bits;
   code_summary(summary, columns, bits);
-  summary.players.clear();
+  std::vector<PlayerSummary> players = std::exchange(summary.players, {});
   for (Histogram* histogram : summary.get_histograms()) {
     *histogram = {};
   }
@@ -52,6 +60,7 @@ void write_summary(const std::filesystem::path& path, HistorySummary summary) {
   HistorySummary::visit_version_2_fields(summary, writer);
   writer(columns.get_output(), bits.finish());
   HistorySummary::visit_version_4_fields(summary, writer);
+  visit_version_5_fields(summary, players, writer);
   std::filesystem::create_directories(path.parent_path());
   gzFile file = gzopen(path.c_str(), "wbe");
   const std::size_t written_size = gzfwrite(bytes.data(), 1, bytes.size(), file);
@@ -72,6 +81,9 @@ HistorySummary read_summary(const std::filesystem::path& path) {
   const bool are_coded_fields_valid = version < 3 || read_coded_fields(reader, summary);
   if (version >= 4) {
     HistorySummary::visit_version_4_fields(summary, reader);
+  }
+  if (version >= 5) {
+    visit_version_5_fields(summary, summary.players, reader);
   }
   if (version < 1 || version > summary_format_version || !are_coded_fields_valid || !reader.is_valid()) {
     throw InputError(fmt::format("{}: expected an intact history summary of format version 1 to {}", path.string(),

@@ -19,6 +19,8 @@ class FrameRequester {
   TimePoint send_requests(TimePoint now);
   /// Sends a new input ahead of the next update.
   void send_input(TimePoint now, InputSequence sequence);
+  /// See Client::record_send_delay().
+  void record_send_delay(TimePoint send_time, Duration delay) { requests_.record_send_delay(send_time, delay); }
 
  private:
   [[nodiscard]] bool is_source_silent(TimePoint now) const;

@@ -159,6 +159,9 @@ std::optional<RoundTripSample> Stream::record_status(TimePoint arrival_time, con
     return std::nullopt;
   }
   RoundTripSample sample{arrival_time, client_time - status.echoed_time};
+  // If the edge has not received that update, the sample lacks its delay. So the correction never lowers the estimate.
+  sample.round_trip = std::max(sample.round_trip - updates_.find_latest_entry(TimePoint(status.echoed_time)).delay,
+                               std::min(sample.round_trip, get_round_trip()));
   // A status that has been overtaken has a lower count.
   if (const auto size = static_cast<std::int16_t>(status.received_size - delivered_size_);
       size > 0 || status.echoed_time > echoed_time_) {
@@ -175,6 +178,11 @@ std::optional<RoundTripSample> Stream::record_status(TimePoint arrival_time, con
 }
 
 void Stream::send_message(const UplinkMessage& message) {
+  if (const auto* update = std::get_if<StreamUpdate>(&message)) {
+    if (const TimePoint send_time(update->send_time); !updates_.try_set_delay(send_time, {})) {
+      updates_.add_entry({send_time});
+    }
+  }
   plaintext_buffer_.clear();
   WireWriter{plaintext_buffer_}(message);
   datagram_buffer_.clear();

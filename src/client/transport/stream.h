@@ -5,6 +5,7 @@
 #include "client/rate/round_trip_estimator.h"
 #include "client/transport/loss_counter.h"
 #include "client/transport/second_chain.h"
+#include "client/transport/send_log.h"
 #include "protocol/environment.h"
 
 namespace twinrender {
@@ -67,6 +68,8 @@ class Stream {
   void send_second_request(SecondRequest request, const ClientSettings& settings, DecoderFactory& decoders);
   void set_end(const StreamEnd& end) { end_ = end; }
   void send_message(const UplinkMessage& message);
+  /// See Client::record_send_delay().
+  void record_send_delay(TimePoint send_time, Duration delay) { updates_.try_set_delay(send_time, delay); }
   /// Sends a message that is not acknowledged several times, against loss.
   void send_repeatedly(const UplinkMessage& message) { send_repeatedly(std::span(&message, 1)); }
   /// Repeats the whole series, so that a receiver that needs its order tolerates reordering.
@@ -165,6 +168,7 @@ class Stream {
   std::optional<FirstFrame> first_frame_;
   bool is_granted_ = false;
   RoundTripEstimator round_trip_;
+  SendLog updates_;
   DownlinkMonitor downlink_;
   Tick newest_tick_ = 0;
   StreamEpoch stream_epoch_;
