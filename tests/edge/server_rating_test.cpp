@@ -22,7 +22,7 @@ class ServerRatingTest : public testing::Test {
       }
       rating.record_sample(now,
                            {.interval = sample_interval,
-                            .work = {.missed_tick_count = missed_tick_count},
+                            .work = {.tick_count = 3 * session_count, .missed_tick_count = missed_tick_count},
                             .stall_time = stall_time,
                             .network_stall_time = quorum.take_shared_delay(now, session_count)},
                            is_throttled);
@@ -88,6 +88,22 @@ TEST_F(ServerRatingTest, doubles_its_hold_time_with_each_relapse_until_it_has_be
   }
   record_samples(200s, {});
   EXPECT_NEAR(measure_hold_s(), 12, 0.2);
+}
+
+TEST_F(ServerRatingTest, diverts_arrivals_for_its_hold_time_only_if_it_has_lost_most_of_its_load) {
+  record_samples(3s, {});
+  record_failures(4, 100ms, 25ms);
+  record_samples(1s, {});
+  EXPECT_EQ(rating.get_lateness_ms(), lateness_max_ms);
+  record_samples(1s, {});
+  EXPECT_LE(rating.get_lateness_ms(), site_lateness_tolerance_ms);
+  EXPECT_TRUE(rating.get_slow_cause());
+  record_failures(1, 100ms, 25ms);
+  session_count /= 4;
+  record_samples(11s, {});
+  EXPECT_EQ(rating.get_lateness_ms(), lateness_max_ms);
+  record_samples(2s, {});
+  EXPECT_LE(rating.get_lateness_ms(), site_lateness_tolerance_ms);
 }
 
 TEST_F(ServerRatingTest, sums_the_excess_of_stalls_over_a_tick_and_decays_in_20_s) {

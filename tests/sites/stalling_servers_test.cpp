@@ -91,6 +91,33 @@ TEST(StallingServers, stalls_of_all_servers_neither_delay_nor_add_handovers) {
   }
 }
 
+TEST(StallingServers, a_brief_overload_of_the_destination_makes_no_handover_overdue) {
+  Scenario scenario = create_crossing({1, 1});
+  add_players(scenario, 30, 300, 300);
+  SimulatedCluster cluster = start_cluster(scenario);
+  cluster.advance_time(12s);
+  SimulatedEdge& destination = cluster.get_site("s2-1");
+  destination.set_frame_cost(1ms);
+  cluster.advance_time(700ms);
+  destination.set_frame_cost(20us);
+  cluster.run_to_end();
+  ASSERT_EQ(destination.get_statistics().slow_period_count, 1U);
+  EXPECT_EQ(cluster.evaluate_run().get_figure("overdue_percent"), 0);
+}
+
+TEST(StallingServers, a_twin_that_has_passed_the_gate_ends_its_probation_when_the_source_stalls) {
+  Scenario scenario = create_handover_scenario();
+  scenario.link.loss_percent = 0;
+  SimulatedCluster cluster = start_cluster(scenario);
+  ASSERT_TRUE(cluster.run_until_phase("p1", HandoverPhase::matching));
+  cluster.advance_time(400ms);
+  ASSERT_EQ(cluster.get_player("p1").get_status().serving_site_id, "s1");
+  cluster.get_site("s1").stall(60ms);
+  const Evaluation evaluation = finish_run(cluster);
+  EXPECT_EQ(evaluation.get_figure("handover_count"), 1);
+  EXPECT_EQ(evaluation.get_figure("missed_refresh_count"), 0);
+}
+
 /// From 3 s on, s1-1 runs only between random stalls for burst_time. Returns the figures of its 30 residents.
 Evaluation saturate_host(Duration burst_time) {
   Scenario scenario = create_server_street({1, 1}, 200, to_seconds(burst_time) + 12);

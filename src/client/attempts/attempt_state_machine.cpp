@@ -291,14 +291,19 @@ void AttemptStateMachine::advance_from(TimePoint now, Probing& state) {
     }
   } else if (const Candidate* destination = state.probe.choose_destination(now, context_.selector)) {
     const Duration stall_sum = get_handover_conditions(now).stall_sum;
-    if (state.plan.departure != Departure::evacuation || !is_starved(stall_sum)) {
+    if (state.plan.departure == Departure::none && is_starved(get_delay_sum(*destination->status), stall_sum) &&
+        now - context_.selector.get_departure_time(now, state.plan.site_position) < damping_window) {
+      // A starved server whose players have left loses no frames, so only they know that it is slow.
+      context_.selector.record_lateness(now, destination->site.id, lateness_max_ms);
+      state_ = Idle{now + selection_interval};
+    } else if (state.plan.departure != Departure::evacuation || !is_starved(stall_sum)) {
       start_attempt(now, AttemptKind::handover, *destination);
     } else if (is_starved(stall_sum, get_delay_sum(*destination->status))) {
       start_attempt(now, AttemptKind::handover, *destination);
       attempt_->summary.reason = AttemptReason::source_slow;
     } else {
       // An empty server loses no frames, however much it stalls.
-      context_.selector.record_lateness(now, destination->site.id, lateness_max_ms);
+      context_.selector.record_stalling(now, destination->site.id);
       state_ = Idle{now + status_lifetime};
     }
   } else if (is_site_silent || state.plan.departure == Departure::forced) {

@@ -42,7 +42,10 @@ SourceHealth SilenceDetector::assess_health(TimePoint now, const SourceSample& s
   const TimePoint failure_time = get_failure_time(source, *witness_);
   // Silences that the stated stalls do not explain have another cause, which waiting does not end.
   const Duration unexplained_sum = get_stall_sum(now, source.stall_sum) - source.stall_sum;
-  const TimePoint stall_end_time = source.activity_time + std::min(source.stall_sum - unexplained_sum, attempt_timeout);
+  // The further hosts and queues of a long path stall without a precursor, and far more often than a server crashes.
+  const Duration expected_stall_length =
+      std::max(source.stall_sum - unexplained_sum, Duration{}) + (source.is_path_long ? stall_timeout : Duration{});
+  const TimePoint stall_end_time = source.activity_time + std::min(expected_stall_length, attempt_timeout);
   const bool is_crash_likely = witness_->is_radio_clear && !witness_->is_server_alive;
   switch_time_ = std::max({failure_time, source.activity_time + stall_timeout, stall_end_time});
   const TimePoint hedge_time = is_crash_likely ? std::max(witness_->time, stall_end_time - reply_timeout)

@@ -13,7 +13,8 @@ namespace twinrender {
 /// Decides when a silent source's replacement is requested, and when it is displayed. A silence counts only once a
 /// witness, which is a probed server or a twin, shows that the radio works. A request before the switch time is a
 /// hedge, which the source's return cancels. Both times are earliest if the first round of probes shows a crash.
-/// A source may also be silent for the StallSum that it states, less the silences that this sum does not explain.
+/// A source may also be silent for the StallSum that it states, less the silences that this sum does not explain,
+/// and on a long path for a stall more.
 /// See journal/hedged-recovery.md and journal/starved-servers.md.
 class SilenceDetector {
  public:

@@ -29,8 +29,9 @@ struct SourceSample {
   Tick timely_tick = 0;
   /// False while the device's requests, display or decoder explain a lack of frames.
   bool is_frame_expected = false;
-  bool has_overlap = false;  ///< A handover has requested its twin.
-  Duration stall_sum{};      ///< See StreamStatus::stall_sum_ms.
+  bool has_overlap = false;   ///< A handover has requested its twin.
+  Duration stall_sum{};       ///< See StreamStatus::stall_sum_ms.
+  bool is_path_long = false;  ///< See RequestTiming::is_path_long and StreamStatus::are_paths_long.
 };
 
 }  // namespace twinrender

@@ -32,6 +32,9 @@ SourceHealth assess_source_health(TimePoint now, FailureDetector& detector, cons
   // On a slow uplink, a frame whose update is omitted leaves at its deadline.
   const Duration send_delay =
       context.rate.get_budget().pacing_gap + get_tick_duration(context.uplink.get_update_interval() - 1);
+  // Other players also report a long path after a loss burst that this one has shared.
+  const bool is_path_long = context.playout.get_timing().is_path_long ||
+                            (status.are_paths_long && context.link.get_estimate().time_since_burst > clean_interval);
   return detector.assess_health(
       now,
       {.activity_time = activity_time + std::min(send_delay, idle_time_max),
@@ -45,7 +48,8 @@ SourceHealth assess_source_health(TimePoint now, FailureDetector& detector, cons
        .is_frame_expected = context.requested_tick > feedback.decoded_tick && !is_display_paused &&
                             feedback.failed_tick <= feedback.decoded_tick,
        .has_overlap = has_overlap,
-       .stall_sum = status.stall_sum_ms * 1ms},
+       .stall_sum = status.stall_sum_ms * 1ms,
+       .is_path_long = is_path_long},
       get_status_tick(now, context.timeline, status));
 }
 

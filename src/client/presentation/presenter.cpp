@@ -284,8 +284,10 @@ DecodedFramePointer Presenter::try_switch(TimePoint now, TimePoint display_time,
     gate.compare_state(source_frame->header, frame->header);
   }
   const HandoverStrategy strategy = context_.settings.tuning.strategy;
-  const bool has_passed_gate =
-      gate.is_open(displayed_tick_) && frame->header.tick == due_tick && (is_replacing || !is_twin_at_risk(now));
+  // No risk of the twin outweighs a refresh that the source is about to miss.
+  const bool is_switch_due =
+      is_replacing || (source_frame == nullptr ? !attempts_.is_twin_lossy() : !is_twin_at_risk(now));
+  const bool has_passed_gate = gate.is_open(displayed_tick_) && frame->header.tick == due_tick && is_switch_due;
   const bool may_bypass_gate = (is_replacing && !gate.get_divergent_tick()) || strategy == HandoverStrategy::ungated;
   // A twin that its edge may still drop is better than a lost source.
   const bool is_granted =

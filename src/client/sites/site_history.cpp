@@ -31,6 +31,7 @@ SiteSummary SiteHistory::summarize_site(TimePoint now, GeoPosition site_position
     }
     summary.departure_time = std::max(summary.departure_time, record.departure_time);
     summary.retry_time = std::max(summary.retry_time, record.get_retry_time());
+    summary.stalling_end_time = std::max(summary.stalling_end_time, record.stalling_end_time);
     summary.unavailable_server_count += now < record.get_retry_time() ? 1 : 0;
     if (now < record.lateness_end_time) {
       summary.lateness_ms = std::max(summary.lateness_ms, record.lateness_ms);

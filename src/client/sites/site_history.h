@@ -25,6 +25,8 @@ struct ServerRecord {
   /// Its SiteStatus::lateness_ms when it was the best server of its site, and when that expires.
   std::uint16_t lateness_ms = 0;
   TimePoint lateness_end_time = distant_past;
+  /// Until then, it stalls too much to relieve the player's source, but may still be its nearest server.
+  TimePoint stalling_end_time = distant_past;
 
   /// Returns the time from which the server may be the destination of a handover.
   [[nodiscard]] TimePoint get_retry_time() const { return std::max(penalty_end_time, refusal_end_time); }
@@ -35,6 +37,7 @@ struct SiteSummary {
   // The latest of any server.
   TimePoint departure_time = distant_past;
   TimePoint retry_time = distant_past;
+  TimePoint stalling_end_time = distant_past;
   std::size_t unavailable_server_count = 0;
   std::uint16_t lateness_ms = 0;  ///< Of its best server, or 0 if unknown.
 };

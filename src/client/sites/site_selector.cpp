@@ -135,6 +135,12 @@ void SiteSelector::record_lateness(TimePoint now, const std::string& server_id, 
   }
 }
 
+void SiteSelector::record_stalling(TimePoint now, const std::string& server_id) {
+  if (ServerRecord* record = touch_record(server_id)) {
+    record->stalling_end_time = now + history_.add_jitter(failure_penalty);
+  }
+}
+
 void SiteSelector::add_penalty(TimePoint now, const std::string& server_id, Duration penalty_min) {
   if (ServerRecord* record = touch_unavailable_record(now, server_id)) {
     record->penalty_end_time = now + history_.add_jitter(record->penalty.add_failure(now, penalty_min));
@@ -192,7 +198,8 @@ std::optional<SiteDescriptor> SiteSelector::propose_handover(TimePoint now, Depa
     const SiteSummary summary = history_.summarize_site(now, site.position);
     const double lateness_cost_m = get_lateness_cost_m(departure, summary.lateness_ms, source_lateness_ms);
     if (summary.unavailable_server_count >= get_sample_size(nearby_site.position, nearby_site.server_count) ||
-        gain_m <= lateness_cost_m || (departure == Departure::none && is_damped(now, summary))) {
+        gain_m <= lateness_cost_m || (departure == Departure::none && is_damped(now, summary)) ||
+        (departure == Departure::evacuation && now < summary.stalling_end_time)) {
       continue;
     }
     // Refusals expire before every site was asked, so the nearest would otherwise take all attempts.

@@ -63,6 +63,9 @@ class SiteSelector {
   void record_refusal(TimePoint now, const std::string& server_id, Duration retry_delay);
   /// The server is the best of its site, which counts as this late for failure_penalty, plus jitter.
   void record_lateness(TimePoint now, const std::string& server_id, std::uint16_t lateness_ms);
+  /// The server is the best of its site, and hardly better than the source. For failure_penalty, plus jitter, no
+  /// evacuation goes to that site.
+  void record_stalling(TimePoint now, const std::string& server_id);
   /// Records a failed handover, which penalizes the server and counts toward the limit on attempts.
   void record_failure(TimePoint now, const std::string& server_id, Duration penalty_min = failure_penalty);
   /// See SitePenalty. The server is not proposed before its penalty, plus jitter, has passed.
@@ -94,6 +97,10 @@ class SiteSelector {
   }
   [[nodiscard]] bool was_recently_unavailable(TimePoint now, GeoPosition site_position) const {
     return history_.summarize_site(now, site_position).retry_time > now - penalty_max;
+  }
+  /// Returns when the player last chose to leave the site.
+  [[nodiscard]] TimePoint get_departure_time(TimePoint now, GeoPosition site_position) const {
+    return history_.summarize_site(now, site_position).departure_time;
   }
   /// Returns 0 unless record_lateness() has recently named one of the site's servers.
   [[nodiscard]] std::uint16_t get_site_lateness_ms(TimePoint now, GeoPosition site_position) const {

@@ -37,6 +37,9 @@ class ServerRating {
   /// When the server was last found slow, and how long it stays so.
   TimePoint evidence_time_ = distant_past;
   Duration hold_time_{};
+  double load_ = 0;       ///< A decaying count of the ticks that instances have run.
+  double slow_load_ = 0;  ///< The highest load_ with which the server has been found slow in this period.
+  bool should_divert_arrivals_ = false;
 };
 
 }  // namespace twinrender
