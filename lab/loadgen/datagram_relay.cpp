@@ -15,14 +15,28 @@
 namespace twinrender {
 namespace {
 
-/// A datagram waits up to this long in each direction. On the downlink that is part of its emulated delay.
-constexpr Duration bundle_interval = 2ms;
+/// An uplink datagram waits up to this long after its delivery time.
+constexpr Duration poll_interval = 2ms;
+/// A downlink datagram waits up to this long for its bundle, as a part of its emulated delay.
+constexpr Duration downlink_interval = 2 * poll_interval;
+/// It bounds the packet rate on a link without delay.
+constexpr Duration uplink_interval_min = poll_interval * 3 / 4;
 constexpr std::size_t bundle_size_max = 48'000;
 constexpr std::size_t peer_count_max = 1024;
 constexpr Duration subscription_interval = 250ms;
 constexpr Duration subscription_timeout = 2s;
 /// The send time, in nanoseconds and in the byte order of the hosts.
 using BundleHeader = std::int64_t;
+
+/// Returns nothing for a short bundle, and for a time whose differences could overflow.
+std::optional<Duration> read_send_time(ByteView bundle) {
+  BundleHeader header = -1;
+  if (bundle.size() >= sizeof header) {
+    std::memcpy(&header, bundle.data(), sizeof header);
+  }
+  const bool is_valid = header >= 0 && header <= std::numeric_limits<BundleHeader>::max() / 4;
+  return is_valid ? std::optional(header * 1ns) : std::nullopt;
+}
 
 /// Binds the calling thread to one core of its affinity. Linux would leave real-time threads that never run at the same
 /// time on one core.
@@ -41,14 +55,18 @@ void bind_to_core(std::size_t core_index) {
 }  // namespace
 
 void visit_bundle(ByteView bundle, absl::FunctionRef<void(const Address&, ByteView, Duration)> visit) {
-  for (WireReader reader(bundle.subspan(std::min(bundle.size(), sizeof(BundleHeader))));
-       !reader.get_remainder().empty();) {
+  const std::optional<Duration> send_time = read_send_time(bundle);
+  if (!send_time) {
+    return;
+  }
+  for (WireReader reader(bundle.subspan(sizeof(BundleHeader))); !reader.get_remainder().empty();) {
     Address edge;
     ByteView datagram;
-    Duration hold_time{};
-    reader(edge, datagram, Compact(hold_time));
+    Duration time{};
+    reader(edge, datagram, time);
     if (reader.is_valid() && !datagram.empty()) {
-      visit(edge, datagram, std::clamp(hold_time, Duration{}, bundle_interval));
+      visit(edge, datagram,
+            std::clamp(time, *send_time - LinkRelay::delay_max, *send_time + LinkRelay::delay_max) - *send_time);
     }
   }
 }
@@ -62,10 +80,9 @@ Bytes& BundleWriter::open_bundle(const Address& destination) {
   return entry->second;
 }
 
-void BundleWriter::add_datagram(const Address& destination, const Address& edge, ByteView datagram,
-                                Duration hold_time) {
+void BundleWriter::add_datagram(const Address& destination, const Address& edge, ByteView datagram, TimePoint time) {
   Bytes& bundle = open_bundle(destination);
-  WireWriter{bundle}(edge, datagram, Compact(hold_time));
+  WireWriter{bundle}(edge, datagram, time.time_since_epoch());
   if (bundle.size() >= bundle_size_max) {
     flush();
   }
@@ -88,15 +105,16 @@ RelayClient::RelayClient(const Address& local_relay, std::vector<Address> refere
       relay_port_(local_relay.port + socket_.get_local_address().port % DatagramRelay::thread_count),
       references_(std::move(references)) {}
 
-void RelayClient::send_datagram(const Address& edge, ByteView datagram) {
-  writer_.add_datagram({edge.ip, relay_port_}, edge, datagram, {});
+void RelayClient::send_datagram(const Address& edge, ByteView datagram, TimePoint delivery_time) {
+  writer_.add_datagram({edge.ip, relay_port_}, edge, datagram, delivery_time);
+  due_time_ = std::min(due_time_, std::max(delivery_time, flush_time_ + uplink_interval_min));
 }
 
 bool RelayClient::flush(TimePoint now) {
-  if (now - flush_time_ < bundle_interval * 3 / 4) {
+  if (now < due_time_ && due_time_ != never) {
     return false;
   }
-  flush_time_ = now;
+  flush_time_ = std::exchange(due_time_, never) != never ? now : flush_time_;
   if (now - subscription_time_ >= subscription_interval) {
     subscription_time_ = now;
     for (const Address& reference : references_) {
@@ -110,17 +128,14 @@ bool RelayClient::flush(TimePoint now) {
 void RelayClient::receive(DatagramHandler handler, std::size_t bundle_count_max) {
   socket_.receive(
       [&](const Address& source, ByteView bundle) {
-        BundleHeader header = -1;
-        if (bundle.size() >= sizeof header) {
-          std::memcpy(&header, bundle.data(), sizeof header);
-        }
-        // The upper bound keeps differences of times from overflowing.
-        if (header < 0 || header > std::numeric_limits<BundleHeader>::max() / 4) {
+        const std::optional<Duration> send_time = read_send_time(bundle);
+        if (!send_time) {
           return;
         }
         const TimePoint receive_time = socket_.get_receive_time();
-        const Duration correction = stall_meter_.record_bundle(source, header * 1ns, receive_time);
-        visit_bundle(bundle, [&](const Address& edge, ByteView datagram, Duration hold_time) {
+        const Duration correction = stall_meter_.record_bundle(source, *send_time, receive_time);
+        visit_bundle(bundle, [&](const Address& edge, ByteView datagram, Duration offset) {
+          const Duration hold_time = std::clamp(-offset, Duration{}, downlink_interval);
           handler(edge, datagram, {receive_time - correction, hold_time, correction});
         });
       },
@@ -146,19 +161,31 @@ class DatagramRelay::Forwarder {
   void forward_datagrams();
 
  private:
+  struct Peer {
+    explicit Peer(const Address& bind_address) : socket(bind_address, {.has_receive_times = true}) {}
+
+    UdpSocket socket;  ///< Each peer has its own, so that the edges' replies find their way back.
+    DelayQueue uplink;
+  };
+  using Peers = std::map<Address, Peer>;
+
   void watch_socket(const UdpSocket& socket, void* peer) const;
-  void forward_bundle(const Address& peer, MutableByteView bundle);
+  void queue_bundle(const Address& peer, MutableByteView bundle);
+  /// Sends the first datagram of peer.uplink to its edge.
+  void deliver_datagram(Peer& peer);
+  void bundle_downlink(const Address& peer, UdpSocket& socket);
   void add_heartbeats();
 
   const DatagramRelay& relay_;
   Address address_;
   UdpSocket socket_;
   BundleWriter writer_{socket_};
-  /// Each peer has its own socket, so that the edges' replies find their way back.
-  std::map<Address, std::unique_ptr<UdpSocket>> peer_sockets_;
+  Peers peers_;
+  BufferPool buffers_;
+  TimePoint downlink_time_ = distant_past;
   std::map<Address, TimePoint> subscription_times_;  ///< By peer.
   TimePoint heartbeat_time_ = distant_past;
-  int epoll_descriptor_;  ///< Watches socket_ and peer_sockets_, most of which are empty at any time.
+  int epoll_descriptor_;  ///< Watches socket_ and those of peers_, most of which are empty at any time.
   std::atomic<Duration> hold_time_max_{};
   std::mutex mutex_;
 };
@@ -173,7 +200,7 @@ DatagramRelay::DatagramRelay(const Address& address, std::vector<Address> edges,
   const TimePoint origin = std::chrono::steady_clock::now();
   for (std::uint16_t index = 0; index < thread_count; ++index) {
     threads_.emplace_back([this, index, origin](const std::stop_token& stop_token) {
-      run_thread(stop_token, index, origin - index * bundle_interval);
+      run_thread(stop_token, index, origin - index * poll_interval);
     });
   }
 }
@@ -188,7 +215,7 @@ void DatagramRelay::run_thread(const std::stop_token& stop_token, std::size_t th
     const TimePoint start_time = std::chrono::steady_clock::now();
     // All threads use one order, so that the passes of a port are evenly spaced.
     std::ranges::for_each(forwarders_, &Forwarder::forward_datagrams);
-    std::this_thread::sleep_until(advance_on_grid(origin, thread_count * bundle_interval, start_time));
+    std::this_thread::sleep_until(advance_on_grid(origin, thread_count * poll_interval, start_time));
   }
 }
 
@@ -203,7 +230,10 @@ Duration DatagramRelay::take_hold_time_max() {
 }
 
 DatagramRelay::Forwarder::Forwarder(const DatagramRelay& relay, const Address& address)
-    : relay_(relay), address_(address), socket_(address), epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)) {
+    : relay_(relay),
+      address_(address),
+      socket_(address, {.has_receive_times = true}),
+      epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)) {
   check_invariant(epoll_descriptor_ >= 0, "epoll_create1 failed with errno={}", errno);
   watch_socket(socket_, nullptr);
 }
@@ -225,23 +255,42 @@ void DatagramRelay::Forwarder::forward_datagrams() {
   }
   std::array<epoll_event, peer_count_max + 1> events;
   const int event_count = epoll_wait(epoll_descriptor_, events.data(), events.size(), 0);
-  Duration hold_time_max{};
+  const TimePoint now = std::chrono::steady_clock::now();
+  const bool is_downlink_due = now - downlink_time_ >= downlink_interval - poll_interval / 2;
+  downlink_time_ = is_downlink_due ? now : downlink_time_;
   for (const epoll_event& event : std::span(events).first(std::max(event_count, 0))) {
     if (event.data.ptr == nullptr) {
-      socket_.receive([this](const Address& peer, MutableByteView bundle) { forward_bundle(peer, bundle); });
-      continue;
+      socket_.receive([this](const Address& peer, MutableByteView bundle) { queue_bundle(peer, bundle); });
+    } else if (is_downlink_due) {
+      auto& [address, peer] = *static_cast<Peers::value_type*>(event.data.ptr);
+      bundle_downlink(address, peer.socket);
     }
-    const auto& peer = *static_cast<const decltype(peer_sockets_)::value_type*>(event.data.ptr);
-    const TimePoint now = std::chrono::steady_clock::now();
-    peer.second->receive([&](const Address& edge, ByteView datagram) {
-      const Duration hold_time = now - peer.second->get_receive_time();
-      hold_time_max = std::max(hold_time_max, hold_time);
-      writer_.add_datagram(peer.first, edge, datagram, hold_time);
-    });
   }
-  hold_time_max_ = std::max(hold_time_max_.load(), hold_time_max);
   add_heartbeats();
   writer_.flush();
+  for (auto& [address, peer] : peers_) {
+    while (peer.uplink.get_next_time() <= now) {
+      deliver_datagram(peer);
+    }
+    peer.socket.flush();
+  }
+}
+
+void DatagramRelay::Forwarder::bundle_downlink(const Address& peer, UdpSocket& socket) {
+  const TimePoint now = std::chrono::steady_clock::now();
+  Duration hold_time_max{};
+  socket.receive([&](const Address& edge, ByteView datagram) {
+    const TimePoint receive_time = socket.get_receive_time();
+    hold_time_max = std::max(hold_time_max, now - receive_time);
+    writer_.add_datagram(peer, edge, datagram, receive_time);
+  });
+  hold_time_max_ = std::max(hold_time_max_.load(), hold_time_max);
+}
+
+void DatagramRelay::Forwarder::deliver_datagram(Peer& peer) {
+  DelayedDatagram datagram = peer.uplink.pop();
+  peer.socket.send_datagram(datagram.peer, datagram.data);
+  buffers_.release_buffer(std::move(datagram.data));
 }
 
 void DatagramRelay::Forwarder::add_heartbeats() {
@@ -249,7 +298,7 @@ void DatagramRelay::Forwarder::add_heartbeats() {
     return;
   }
   const TimePoint now = std::chrono::steady_clock::now();
-  if (now - heartbeat_time_ >= heartbeat_interval - bundle_interval / 2) {
+  if (now - heartbeat_time_ >= heartbeat_interval - poll_interval / 2) {
     heartbeat_time_ = now;
     std::erase_if(subscription_times_, [&](const auto& entry) { return now - entry.second > subscription_timeout; });
     for (const auto& [peer, subscription_time] : subscription_times_) {
@@ -258,30 +307,30 @@ void DatagramRelay::Forwarder::add_heartbeats() {
   }
 }
 
-void DatagramRelay::Forwarder::forward_bundle(const Address& peer, MutableByteView bundle) {
+void DatagramRelay::Forwarder::queue_bundle(const Address& peer, MutableByteView bundle) {
   if (bundle.size() == sizeof(BundleHeader)) {
     if (subscription_times_.size() < peer_count_max && std::ranges::count(relay_.peers_, peer.ip, &Address::ip) > 0) {
       subscription_times_[peer] = std::chrono::steady_clock::now();
     }
     return;
   }
-  auto entry = peer_sockets_.find(peer);
-  if (entry == peer_sockets_.end()) {
-    if (peer_sockets_.size() == peer_count_max || std::ranges::count(relay_.peers_, peer.ip, &Address::ip) == 0) {
+  auto entry = peers_.find(peer);
+  if (entry == peers_.end()) {
+    if (peers_.size() == peer_count_max || std::ranges::count(relay_.peers_, peer.ip, &Address::ip) == 0) {
       return;
     }
-    entry =
-        peer_sockets_
-            .emplace(peer, std::make_unique<UdpSocket>(Address{address_.ip, 0}, UdpOptions{.has_receive_times = true}))
-            .first;
-    watch_socket(*entry->second, &*entry);
+    entry = peers_.try_emplace(peer, Address{address_.ip, 0}).first;
+    watch_socket(entry->second.socket, &*entry);
   }
-  visit_bundle(bundle, [&](const Address& edge, ByteView datagram, Duration /*hold_time*/) {
+  const TimePoint receive_time = socket_.get_receive_time();
+  visit_bundle(bundle, [&](const Address& edge, ByteView datagram, Duration offset) {
     if (edge.ip == address_.ip && std::ranges::binary_search(relay_.edges_, edge)) {
-      entry->second->send_datagram(edge, datagram);
+      if (entry->second.uplink.is_full()) {
+        deliver_datagram(entry->second);
+      }
+      entry->second.uplink.push({receive_time + offset, buffers_.copy_data(datagram), edge});
     }
   });
-  entry->second->flush();
 }
 
 }  // namespace twinrender

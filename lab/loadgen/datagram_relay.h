@@ -13,16 +13,17 @@
 namespace twinrender {
 
 /// A bundle starts with its send time on the sender's clock. One without datagrams subscribes to a relay's heartbeats,
-/// or is such a heartbeat. Calls visit(edge, datagram, hold_time) for each datagram in bundle.
+/// or is such a heartbeat. Calls visit(edge, datagram, offset) for each datagram in bundle. offset is the datagram's
+/// time minus the send time, limited to LinkRelay::delay_max either way.
 void visit_bundle(ByteView bundle, absl::FunctionRef<void(const Address&, ByteView, Duration)> visit);
 
-/// Collects datagrams, each with the address of its edge and the time that it has waited, into one bundle per
-/// destination.
+/// Collects datagrams, each with the address of its edge and a time, into one bundle per destination. An uplink
+/// datagram has its delivery time, and a downlink datagram the time at which the relay's host received it.
 class BundleWriter {
  public:
   explicit BundleWriter(UdpSocket& socket) : socket_(socket) {}
 
-  void add_datagram(const Address& destination, const Address& edge, ByteView datagram, Duration hold_time);
+  void add_datagram(const Address& destination, const Address& edge, ByteView datagram, TimePoint time);
   /// Has the next flush() send a bundle to destination, even if it is empty. Returns that bundle.
   Bytes& open_bundle(const Address& destination);
   void flush();
@@ -34,7 +35,7 @@ class BundleWriter {
 };
 
 /// A load generator thread's side: reaches the edges of other hosts through those hosts' relays.
-class RelayClient {
+class RelayClient final : public LinkRelay {
  public:
   using DatagramHandler = absl::FunctionRef<void(const Address& edge, ByteView datagram, const ArrivalTimes& times)>;
 
@@ -42,9 +43,12 @@ class RelayClient {
   /// hosts that send heartbeats; see IngressStallMeter.
   explicit RelayClient(const Address& local_relay, std::vector<Address> references = {});
 
-  [[nodiscard]] bool is_remote(const Address& edge) const { return edge.ip != local_relay_.ip; }
-  void send_datagram(const Address& edge, ByteView datagram);
-  /// Sends the bundles if they are due, and returns whether they were.
+  [[nodiscard]] bool is_remote(const Address& edge) const override { return edge.ip != local_relay_.ip; }
+  void send_datagram(const Address& edge, ByteView datagram, TimePoint delivery_time) override;
+  /// Returns when the bundles are due, or never if no datagram waits. They wait for the first delivery time, so the
+  /// link's delay sets their interval.
+  [[nodiscard]] TimePoint get_due_time() const { return due_time_; }
+  /// Sends the bundles if they are due. Returns false if a datagram still waits.
   bool flush(TimePoint now);
   void receive(DatagramHandler handler, std::size_t bundle_count_max);
   [[nodiscard]] std::uint64_t count_socket_drops() const;
@@ -56,6 +60,7 @@ class RelayClient {
   std::uint16_t relay_port_;
   BundleWriter writer_{socket_};
   TimePoint flush_time_ = distant_past;
+  TimePoint due_time_ = never;
   std::vector<Address> references_;
   TimePoint subscription_time_ = distant_past;
   IngressStallMeter stall_meter_{references_};

@@ -43,6 +43,19 @@ struct DelayedDatagram {
   Address peer;
   TimePoint entry_time;           ///< When the datagram entered the link.
   Duration arrival_correction{};  ///< See ArrivalTimes.
+  Duration relayed_delay{};       ///< The rest of the link's delay, which a LinkRelay adds after arrival_time.
+};
+
+/// Carries uplink datagrams to other hosts while their link's delay still runs.
+class LinkRelay {
+ public:
+  /// It takes a datagram at most this long before its delivery_time.
+  static constexpr Duration delay_max = 20ms;
+
+  virtual ~LinkRelay() = default;
+  [[nodiscard]] virtual bool is_remote(const Address& edge) const = 0;
+  /// edge receives datagram no earlier than delivery_time plus the network's delay.
+  virtual void send_datagram(const Address& edge, ByteView datagram, TimePoint delivery_time) = 0;
 };
 
 /// The datagrams inside one direction of an emulated link, by arrival time and then by insertion.

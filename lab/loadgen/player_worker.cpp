@@ -23,15 +23,6 @@ constexpr std::size_t received_message_count_max = 1U << 16U;
 
 }  // namespace
 
-void PlayerWorker::SharedSocket::send_segments(const Address& destination, ByteView data, std::size_t segment_size) {
-  if (relay_ != nullptr && relay_->is_remote(destination)) {
-    // A player's link passes on one datagram at a time.
-    relay_->send_datagram(destination, data);
-  } else {
-    socket.send_segments(destination, data, segment_size);
-  }
-}
-
 PlayerWorker::PlayerWorker(const PlayerWorkerSettings& settings, std::vector<std::size_t> player_indexes,
                            HistorySink& history)
     : settings_(settings),
@@ -50,7 +41,7 @@ PlayerWorker::PlayerWorker(const PlayerWorkerSettings& settings, std::vector<std
   const auto ipv6_site = std::ranges::find_if_not(*settings.sites, is_ipv4, &SiteDescriptor::address);
   const SiteDescriptor& peer = ipv6_site != settings.sites->end() ? *ipv6_site : settings.sites->front();
   while (sockets_.size() < std::min(player_indexes_.size() / players_per_socket + 1, socket_count_max)) {
-    sockets_.emplace_back(get_wildcard_address(peer.address), relay_.get());
+    sockets_.emplace_back(get_wildcard_address(peer.address), UdpOptions{.has_receive_times = true});
   }
 }
 
@@ -112,14 +103,16 @@ TimePoint PlayerWorker::update_ingress_time(TimePoint poll_time) {
 }
 
 void PlayerWorker::flush_datagrams(TimePoint now) {
-  for (SharedSocket& shared : sockets_) {
-    shared.socket.flush();
+  for (UdpSocket& socket : sockets_) {
+    socket.flush();
   }
+  const TimePoint relay_due_time = relay_ ? relay_->get_due_time() : never;
   if (relay_ && !relay_->flush(now)) {
     return;
   }
   // The thread may have stalled after its players had passed on their datagrams.
-  if (const TimePoint end_time = Clock::now(); end_time - unflushed_time_ > 2 * usual_send_lag_max) {
+  const TimePoint due_time = relay_due_time != never ? relay_due_time : unflushed_time_ + usual_send_lag_max;
+  if (const TimePoint end_time = Clock::now(); end_time - due_time > usual_send_lag_max) {
     record_send_stall(unflushed_time_, end_time);
   }
   unflushed_time_ = never;
@@ -146,6 +139,7 @@ void PlayerWorker::create_players(TimePoint now) {
             issue_credentials(settings_.token_key, session_id, settings_.token_expiry_unix_s, session_id.get_value()),
         .start_time = settings_.start_time,
         .should_resume_after_rollback = true,
+        .relay = relay_.get(),
         .configure_client = [slot_index](ClientSettings& client) { client.routing_tag = slot_index; }};
     if (OverlapRecorder* recorder = settings_.overlap_recorder) {
       options.overlap_observer = std::bind_front(&OverlapRecorder::record_snapshot, recorder, player_index);
@@ -153,7 +147,7 @@ void PlayerWorker::create_players(TimePoint now) {
     if (!settings_.capture_directory.empty() && player_index == settings_.captured_player_index) {
       options.codec = create_capturing_codec(context_.get_codec(player_index), settings_.capture_directory);
     }
-    SharedSocket& socket = sockets_[slot_index % sockets_.size()];
+    UdpSocket& socket = sockets_[slot_index % sockets_.size()];
     players_.push_back(std::make_unique<SimulatedPlayer>(context_, player_index, std::move(options), socket));
     if (players_.size() - finished_count_ > limiter_.get_limit().value_or(players_.size())) {
       players_.back()->shed_until(now + shed_duration);
@@ -184,19 +178,18 @@ std::size_t PlayerWorker::shed_players(TimePoint now) {
 
 void PlayerWorker::receive_datagrams() {
   // A datagram arrives when the kernel received it, however late the worker reads it.
-  for (SharedSocket& shared : sockets_) {
-    shared.socket.receive(
-        [&](const Address& source, ByteView datagram) {
-          handle_datagram(source, datagram, {shared.socket.get_receive_time()});
-        },
-        [&](std::span<const ByteView> datagrams) {
-          for (const ByteView datagram : datagrams) {
-            if (const std::optional<std::uint32_t> index = find_slot_index(datagram); index && players_[*index]) {
-              players_[*index]->prefetch_link();
-            }
-          }
-        },
-        received_message_count_max);
+  for (UdpSocket& socket : sockets_) {
+    socket.receive([&](const Address& source,
+                       ByteView datagram) { handle_datagram(source, datagram, {socket.get_receive_time()}); },
+                   [&](std::span<const ByteView> datagrams) {
+                     for (const ByteView datagram : datagrams) {
+                       if (const std::optional<std::uint32_t> index = find_slot_index(datagram);
+                           index && players_[*index]) {
+                         players_[*index]->prefetch_link();
+                       }
+                     }
+                   },
+                   received_message_count_max);
   }
   if (relay_) {
     relay_->receive(std::bind_front(&PlayerWorker::handle_datagram, this), received_message_count_max);
@@ -284,8 +277,8 @@ void PlayerWorker::schedule_player(std::uint32_t slot_index) {
 
 std::uint64_t PlayerWorker::count_socket_drops() const {
   std::uint64_t drop_count = relay_ ? relay_->count_socket_drops() : 0;
-  for (const SharedSocket& shared : sockets_) {
-    const UdpCounters counters = shared.socket.get_counters();
+  for (const UdpSocket& socket : sockets_) {
+    const UdpCounters counters = socket.get_counters();
     drop_count += counters.receive_drop_count + counters.send_drop_count;
   }
   return drop_count;

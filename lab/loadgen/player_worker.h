@@ -55,20 +55,6 @@ class PlayerWorker {
   [[nodiscard]] WorkerProgress take_progress();
 
  private:
-  /// One socket that several players share. It passes the datagrams for other hosts to the relay, if there is one.
-  class SharedSocket final : public DatagramSender {
-   public:
-    SharedSocket(const Address& bind_address, RelayClient* relay)
-        : socket(bind_address, {.has_receive_times = true}), relay_(relay) {}
-
-    void send_segments(const Address& destination, ByteView data, std::size_t segment_size) override;
-
-    UdpSocket socket;
-
-   private:
-    RelayClient* relay_;
-  };
-
   /// See PollingLoop.
   [[nodiscard]] TimePoint run_pass();
   void create_players(TimePoint now);
@@ -99,7 +85,7 @@ class PlayerWorker {
   /// In order of joining. A slot index is a position in it.
   std::vector<std::size_t> player_indexes_;
   std::unique_ptr<RelayClient> relay_;
-  std::deque<SharedSocket> sockets_;
+  std::deque<UdpSocket> sockets_;
   /// Grows as players join. An element is null once its player has finished.
   std::vector<std::unique_ptr<SimulatedPlayer>> players_;
   std::size_t finished_count_ = 0;

@@ -29,6 +29,7 @@ SimulatedPlayer::SimulatedPlayer(PlayerContext& context, std::size_t player_inde
                                  DatagramSender& sender)
     : context_(context),
       sender_(sender),
+      relay_(options.relay),
       start_time_(options.start_time),
       link_(context.scenario, player_index,
             create_player_random(context.scenario, player_index, PlayerRandomStream::link)),
@@ -73,9 +74,13 @@ void SimulatedPlayer::transmit(TimePoint now, LinkDirection direction, const Add
     ++context_.counters.discarded_datagram_count;
     return;
   }
-  for (const Duration arrival_time : link_.transmit(now - start_time_, direction, *site, datagram.size())) {
-    queue.push({std::max(start_time_ + arrival_time, arrival_time_min), context_.buffers.copy_data(datagram), peer, now,
-                arrival_correction});
+  const Duration relayed_delay_max =
+      direction == LinkDirection::uplink && is_relayed(peer) ? LinkRelay::delay_max : Duration{};
+  for (const Duration link_time : link_.transmit(now - start_time_, direction, *site, datagram.size())) {
+    const TimePoint arrival_time = std::max(start_time_ + link_time, arrival_time_min);
+    const Duration relayed_delay = std::min(arrival_time - arrival_time_min, relayed_delay_max);
+    queue.push({arrival_time - relayed_delay, context_.buffers.copy_data(datagram), peer, now, arrival_correction,
+                relayed_delay});
     queued_handshake_count_ += direction == LinkDirection::downlink && is_handshake(datagram) ? 1 : 0;
   }
 }
@@ -136,12 +141,15 @@ void SimulatedPlayer::send_uplink_datagrams(TimePoint now) {
     if (datagram.entry_time != sent_datagrams_.back().entry_time) {
       std::shift_left(sent_datagrams_.begin(), sent_datagrams_.end(), 1);
     }
-    sent_datagrams_.back() = {datagram.entry_time, datagram.arrival_time, now};
+    const TimePoint delivery_time = datagram.arrival_time + datagram.relayed_delay;
+    sent_datagrams_.back() = {datagram.entry_time, delivery_time, now};
     report_send_delay(sent_datagrams_.back(), now);
-    if (now - datagram.arrival_time <= host_lag_max) {
-      sender_.send_datagram(datagram.peer, datagram.data);
-    } else {
+    if (now - delivery_time > host_lag_max) {
       ++context_.counters.discarded_datagram_count;
+    } else if (is_relayed(datagram.peer)) {
+      relay_->send_datagram(datagram.peer, datagram.data, delivery_time);
+    } else {
+      sender_.send_datagram(datagram.peer, datagram.data);
     }
     context_.buffers.release_buffer(std::move(datagram.data));
   }

@@ -27,6 +27,8 @@ struct PlayerOptions {
   std::shared_ptr<StreamCodec> codec;
   /// Replaces both, unless it is null. The host then does the video work.
   DecoderFactory* decoders = nullptr;
+  /// Replaces the sender for the edges of other hosts, unless it is null.
+  LinkRelay* relay = nullptr;
   /// Changes the settings before the client starts.
   std::function<void(ClientSettings&)> configure_client;
   /// See Client::set_overlap_observer().
@@ -105,6 +107,7 @@ class SimulatedPlayer final : private DatagramSender {
   void send_segments(const Address& destination, ByteView data, std::size_t segment_size) override;
   void transmit(TimePoint now, LinkDirection direction, const Address& peer, ByteView datagram,
                 TimePoint arrival_time_min, Duration arrival_correction = {});
+  [[nodiscard]] bool is_relayed(const Address& edge) const { return relay_ != nullptr && relay_->is_remote(edge); }
   void report_send_delay(const SentDatagram& datagram, TimePoint departure_time);
 
   void update_event_time();
@@ -123,6 +126,7 @@ class SimulatedPlayer final : private DatagramSender {
   // The members that every datagram and timeout uses come first, to share cache lines.
   PlayerContext& context_;
   DatagramSender& sender_;
+  LinkRelay* relay_;
   TimePoint start_time_;
   TimePoint event_time_ = never;  ///< Of the next event that calls the client.
   std::unique_ptr<Client> client_;

@@ -28,8 +28,8 @@ TEST(DatagramRelay, carries_datagrams_both_ways_and_only_to_known_edges) {
   RelayClient client({player_host.ip, relay_port});
   ASSERT_TRUE(client.is_remote(edge.get_local_address()));
 
-  client.send_datagram(other_service.get_local_address(), Bytes{1});
-  client.send_datagram(edge.get_local_address(), Bytes{2, 3});
+  client.send_datagram(other_service.get_local_address(), Bytes{1}, TimePoint{});
+  client.send_datagram(edge.get_local_address(), Bytes{2, 3}, TimePoint{});
   client.flush(TimePoint{});
   const Bytes frame(3000, 7);
   wait_until(
@@ -61,6 +61,32 @@ TEST(DatagramRelay, carries_datagrams_both_ways_and_only_to_known_edges) {
   EXPECT_EQ(other_service.receive([](const Address&, ByteView) {}), 0U);
 }
 
+TEST(DatagramRelay, bundles_the_uplink_during_its_link_delay_and_delivers_nothing_early) {
+  const Address edge_host = get_edge_host();
+  const Address player_host = resolve_address("127.0.0.3:1");
+  UdpSocket edge({edge_host.ip, 0}, {.has_receive_times = true});
+  const DatagramRelay relay({edge_host.ip, 9000}, {edge.get_local_address()}, {player_host});
+  RelayClient client({player_host.ip, 9000});
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  const std::array<Duration, 3> delays{15ms, 3ms, 9ms};
+  for (std::size_t index = 0; index < delays.size(); ++index) {
+    client.send_datagram(edge.get_local_address(), Bytes(1, index), start_time + delays[index]);
+  }
+  EXPECT_FALSE(client.flush(start_time + 2ms));
+  EXPECT_TRUE(client.flush(start_time + 3ms));
+  EXPECT_EQ(client.get_due_time(), never);
+
+  std::vector<int> indexes;
+  wait_until(
+      [&] {
+        edge.receive([&](const Address&, ByteView datagram) {
+          EXPECT_GE(edge.get_receive_time() + 100us, start_time + delays.at(indexes.emplace_back(datagram[0])));
+        });
+        return indexes.size() == delays.size();
+      },
+      delivery_timeout);
+}
+
 TEST(DatagramRelay, sends_heartbeats_only_to_peers_that_have_subscribed) {
   const Address relay_address{get_edge_host().ip, 9000};
   const Address player_host = resolve_address("127.0.0.3:1");
@@ -78,7 +104,7 @@ TEST(DatagramRelay, sends_heartbeats_only_to_peers_that_have_subscribed) {
   EXPECT_EQ(stranger.receive([](const Address&, ByteView) {}), 0U);
 }
 
-TEST(DatagramRelay, wakes_once_per_bundle_interval) {
+TEST(DatagramRelay, wakes_once_per_poll_interval) {
   const auto count_sleeps = [] {
     rusage usage{};
     getrusage(RUSAGE_SELF, &usage);

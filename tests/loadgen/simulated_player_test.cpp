@@ -79,6 +79,22 @@ TEST_F(Player, joins_through_the_link_and_leaves_at_its_last_waypoint) {
   EXPECT_EQ(context.counters.active_player_count, 0U);
 }
 
+TEST_F(Player, passes_a_datagram_to_the_relay_at_once_with_the_end_of_its_link_delay) {
+  struct RecordingRelay final : LinkRelay {
+    [[nodiscard]] bool is_remote(const Address& /*edge*/) const override { return true; }
+    void send_datagram(const Address& /*edge*/, ByteView /*datagram*/, TimePoint delivery_time) override {
+      delivery_times.push_back(delivery_time);
+    }
+    std::vector<TimePoint> delivery_times;
+  } relay;
+  SimulatedPlayer player(
+      context, 0, {.credentials = issue_credentials({}, 1, 100), .start_time = start_time, .relay = &relay}, *this);
+  player.handle_timeout(start_time + 1s);
+  EXPECT_THAT(relay.delivery_times, AllOf(testing::SizeIs(testing::Gt(0)), testing::Each(start_time + 1003ms)));
+  run_until_finished(player);
+  EXPECT_TRUE(datagrams.empty());
+}
+
 TEST_F(Player, later_joins_get_the_servers_that_have_replaced_the_first) {
   const SiteDescriptor replacement{"a-1", {}, {{1}, 2}};
   const SiteDescriptor distant{"b", {1, 1}, {{1}, 3}};

@@ -145,17 +145,17 @@ std::vector<Bytes> create_cell_edits_seeds() {
 
 bool run_relay_bundle_input(ByteView input) {
   bool has_datagram = false;
-  visit_bundle(input, [&](const Address& /*edge*/, ByteView datagram, Duration hold_time) {
-    check_invariant(hold_time >= 0s && hold_time < 1s, "hold_time_ns={} was accepted", hold_time.count());
+  visit_bundle(input, [&](const Address& /*edge*/, ByteView datagram, Duration offset) {
+    check_invariant(std::chrono::abs(offset) < 1s, "offset_ns={} was accepted", offset.count());
     has_datagram |= parse_datagram_header(datagram).has_value();
   });
   return has_datagram;
 }
 
 std::vector<Bytes> create_relay_bundle_seeds() {
-  Bytes bundle;
-  for (const Duration hold_time : {0ms, 1ms}) {
-    WireWriter{bundle}(Address{.port = 1}, Bytes(stream_overhead_size, 3), Compact(hold_time));
+  Bytes bundle(sizeof(std::int64_t));
+  for (const Duration time : {0ms, 1ms}) {
+    WireWriter{bundle}(Address{.port = 1}, Bytes(stream_overhead_size, 3), time);
   }
   return {bundle};
 }
