@@ -18,6 +18,8 @@ class SimulatedHost {
     core_count_ = core_count;
     sample_.core_count = is_stated ? core_count : unlimited;
   }
+  /// Of the whole machine, which other processes dominate.
+  void set_utilization(double utilization) { sample_.utilization = utilization; }
   void set_link_speed(double bytes_per_s, bool is_stated) {
     link_bytes_per_s_ = bytes_per_s;
     sample_.link_bytes_per_s = is_stated ? bytes_per_s : unlimited;

@@ -52,6 +52,7 @@ HostSample HostMonitor::take_sample() const {
       .overflow_byte_count = gateway_counters.overflow_byte_count,
       .queued_byte_count = gateway_counters.queued_byte_count,
       .core_count = core_count_,
+      .utilization = utilization_meter_.take_utilization(read_work_clock()),
       .link_bytes_per_s = payload_bytes_per_mbit * link_mbit_per_s_.value_or(std::numeric_limits<double>::infinity())};
   for (const WorkerLoop& worker : workers) {
     const UdpCounters counters = worker.get_socket().get_counters();

@@ -4,6 +4,7 @@
 
 #include "daemon/cluster_config.h"
 #include "daemon/renderer_threads.h"
+#include "daemon/utilization_meter.h"
 #include "daemon/worker_loop.h"
 #include "gateway/gateway_thread.h"
 
@@ -43,6 +44,7 @@ class HostMonitor final : public EdgeHost {
   const GatewayThread* gateway_ = nullptr;
   std::atomic<double> core_count_;
   std::optional<double> link_mbit_per_s_;
+  mutable UtilizationMeter utilization_meter_;
   RendererThreads renderer_threads_;
 };
 

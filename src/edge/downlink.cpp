@@ -98,12 +98,12 @@ void Downlink::set_path_long(bool is_path_long) {
 }
 
 void Downlink::handle_update(TimePoint now, const StreamUpdate& update) {
+  context_.second_backoff.record_path_delay(update.downlink_delay_ms * 1ms, delay_report_time_);
   record_uplink_delay(now, update.send_time);
   const bool is_link_full = context_.view->is_parity_disabled || context_.view->is_egress_limited;
   parity_count_ = is_link_full ? 0 : std::min<std::size_t>(update.parity_count, parity_count_max);
   set_path_long(update.is_path_long);
   should_send_pairs_ = update.should_send_pairs;
-  reported_delay_ms_ = std::max(reported_delay_ms_, update.downlink_delay_ms);
   blocked_tick_ = std::max<Tick>(blocked_tick_, update.feedback.blocked_tick);
   pacer_.set_rate(update.pacing_kbit_per_s);
   record_losses(update, std::exchange(unreported_size_, 0));
@@ -131,6 +131,7 @@ TimePoint Downlink::record_uplink_delay(TimePoint now, Duration send_time) {
   if (excess_delay > context_.poll_interval + uplink_jitter_max) {
     stall_start_time_ = timely_arrival_time_;
     stall_end_time_ = now;
+    context_.second_backoff.record_path_delay(excess_delay, delay_report_time_);
   } else {
     timely_arrival_time_ = now - excess_delay;
   }

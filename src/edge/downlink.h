@@ -44,8 +44,6 @@ class Downlink {
   [[nodiscard]] bool has_backlog() const { return !pacer_.is_empty(); }
   /// See StreamStatus::received_size.
   [[nodiscard]] std::uint16_t get_received_size() const { return received_size_; }
-  /// Returns the longest StreamUpdate::downlink_delay_ms since the previous call.
-  [[nodiscard]] Duration take_reported_delay() { return std::exchange(reported_delay_ms_, 0) * 1ms; }
 
  private:
   static constexpr Duration resend_allowance_max = 6s;
@@ -90,7 +88,6 @@ class Downlink {
   std::size_t parity_count_ = 0;
   bool should_send_pairs_ = false;
   bool is_path_long_ = false;
-  std::uint8_t reported_delay_ms_ = 0;
   std::uint16_t received_size_ = 0;
   std::size_t unreported_size_ = 0;  ///< The bytes that were sent since the last update.
   UnconfirmedBytes unconfirmed_bytes_;
@@ -104,7 +101,8 @@ class Downlink {
   TimePoint stall_start_time_ = distant_past;     ///< The timely_arrival_time_ at stall_end_time_.
   /// When a message last arrived that the path or the worker had held.
   TimePoint stall_end_time_ = distant_past;
-  Tick blocked_tick_ = 0;  ///< See DecoderFeedback.
+  TimePoint delay_report_time_ = never;  ///< See QueueingBackoff.
+  Tick blocked_tick_ = 0;                ///< See DecoderFeedback.
   ShardPacer pacer_;
 };
 

@@ -31,9 +31,6 @@ struct StateAtTick {
   Tick state_tick = 0;
 };
 
-/// Optional work keeps each resource below this utilization, and thus below the level at which admission reacts.
-inline constexpr int optional_work_percent_max = 75;
-
 /// What the workers know of their site. Each published copy is immutable.
 struct EdgeView {
   /// The latest versions, oldest first. Clients render a tick at different times, so several are in use at once.
@@ -42,8 +39,10 @@ struct EdgeView {
   Duration feed_delay{};
   std::uint32_t instance_count = 0;
   std::uint8_t pressure = 0;
-  /// The optional frames per instance and tick that the cores, the device and the link have room for, up to 2.
+  /// The optional frames per instance and tick that the host, the device and the link have room for, up to 1.
   float spare_frame_ratio = 0;
+  /// The required and optional frames per tick that one worker has room for.
+  float worker_frame_count_max = 0;
   /// The reason why sessions are asked to leave. It is false during a drain.
   bool is_slow = false;
   std::uint16_t lateness_ms = 0;       ///< See SiteStatus.

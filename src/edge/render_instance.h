@@ -24,13 +24,16 @@ class RenderInstance {
   /// Starts the pending frame if it is due. For a tick that has no frame it sends the status alone.
   /// wait_time is how long the frame has been due. Returns false if the tick is omitted.
   bool run_tick(TimePoint now, Duration wait_time);
+  /// True if wait_time exceeds what a frame may wait on any host: for a poll, and for another frame.
+  [[nodiscard]] bool is_queueing_delay(Duration wait_time) const {
+    return wait_time > context_.poll_interval + work_time_ms_ * 1ms && !record_->is_on_trial;
+  }
   /// Starts the pending second rendering, or drops it without has_capacity. Returns whether it has started.
   bool run_second_rendering(TimePoint now, bool has_capacity);
   /// Returns false if the renderer has completed no further frame.
   bool send_completed_frame(TimePoint now) { return send_completed_frame(now, context_.host->read_work_clock()); }
   void send_status(TimePoint now) { downlink_.send_message(create_status(now)); }
   void send_paced_shards(TimePoint now) { downlink_.send_paced_shards(now); }
-  [[nodiscard]] Duration take_reported_delay() { return downlink_.take_reported_delay(); }
   /// Replays further past poses within the worker's ReplayBudget.
   void continue_replay() { pipeline_.continue_replay(); }
   /// Ends the instance if its lease has expired. Once it has ended, sends a StreamEnd, and returns true unless

@@ -160,7 +160,11 @@ std::size_t RenderWorker::run_due_frames(TimePoint now, std::span<const DueFrame
       batch[position + 1]->prefetch_frame_state();
     }
     const std::size_t index = frames[position].index;
-    const bool has_output = instances_[index]->run_tick(now, queue_.get_wait_time(now, index));
+    const Duration wait_time = queue_.get_wait_time(now, index);
+    if (instances_[index]->is_queueing_delay(wait_time)) {
+      context_.second_backoff.record_worker_delay(wait_time);
+    }
+    const bool has_output = instances_[index]->run_tick(now, wait_time);
     context_.counters.run_ticks.add(instances_[index]->get_view_count());
     queue_.finish_frame(now, index, instances_[index]->get_pending_frame(), has_output);
   }
@@ -168,10 +172,8 @@ std::size_t RenderWorker::run_due_frames(TimePoint now, std::span<const DueFrame
 }
 
 std::size_t RenderWorker::run_second_renderings(TimePoint now, std::size_t count_max, const RenderLimits& limits) {
-  second_budget_.refill_tokens(now, Duration(context_.counters.busy_ns.get_value()),
-                               context_.view->spare_frame_ratio * static_cast<double>(instances_.size()));
-  const auto has_capacity = [&] { return second_budget_.has_tokens() && context_.has_spare_capacity(now); };
-  context_.has_room_for_second_renderings = has_capacity();
+  context_.second_backoff.update_state(now, instances_.size());
+  context_.has_room_for_second_renderings = context_.count_spare_frames(now) >= 0.5;
   std::deque<RoutingId>& requests = context_.second_requests;
   std::size_t count = 0;
   // A request that waits for a frame buffer returns to the end.
@@ -179,8 +181,7 @@ std::size_t RenderWorker::run_second_renderings(TimePoint now, std::size_t count
     const auto entry = indexes_.find(requests.front());
     requests.pop_front();
     if (entry != indexes_.end() &&
-        instances_[entry->second]->run_second_rendering(now, has_capacity() && count < limits.frame_count_max)) {
-      second_budget_.record_frame();
+        instances_[entry->second]->run_second_rendering(now, count < limits.frame_count_max)) {
       context_.counters.run_ticks.add(instances_[entry->second]->get_view_count());
       ++count;
     }
@@ -213,17 +214,14 @@ std::size_t RenderWorker::poll(TimePoint now, std::size_t frame_count_max, Rende
   take_completions();
   context_.replay_budget.refill(now, *context_.host);
   if (now >= next_end_check_time_) {
-    const Duration elapsed_time =
-        now - std::exchange(next_end_check_time_, now + end_check_interval) + end_check_interval;
+    next_end_check_time_ = now + end_check_interval;
     send_queue_limit_.record_rate(now, context_.counters.sent_bytes.get_value(), context_.poll_interval);
     context_.are_paths_long = long_paths_.update_state(now, context_.long_path_count, instances_.size());
     for (std::size_t index = instances_.size(); index-- > 0;) {
-      context_.second_backoff.record_downlink_delay(instances_[index]->take_reported_delay());
       if (instances_[index]->check_end(now)) {
         remove_instance(index);
       }
     }
-    context_.second_backoff.update_state(elapsed_time, instances_.size());
   }
   send_queue_limit_.track_blocked_bytes(now, context_.counters.sent_bytes.get_value(), context_.poll_interval,
                                         limits.measure_send_queue);

@@ -7,7 +7,6 @@
 
 #include "edge/frame_queue.h"
 #include "edge/render_instance.h"
-#include "edge/second_rendering_budget.h"
 #include "edge/send_queue_limit.h"
 #include "edge/stalls/long_path_detector.h"
 
@@ -50,7 +49,7 @@ class RenderWorker {
   void remove_instance(std::size_t index);
   /// Runs a prefix of frames within limits, and returns its size.
   std::size_t run_due_frames(TimePoint now, std::span<const DueFrame> frames, const RenderLimits& limits);
-  /// Runs pending second renderings within limits, and drops them without spare capacity. Returns how many have run.
+  /// Runs pending second renderings within limits, and drops those beyond. Returns how many have run.
   std::size_t run_second_renderings(TimePoint now, std::size_t count_max, const RenderLimits& limits);
   [[nodiscard]] bool check_send_queue(TimePoint now, const RenderLimits& limits);
 
@@ -64,8 +63,7 @@ class RenderWorker {
   std::map<SecretKey, std::size_t> mask_key_counts_;
   std::deque<RoutingId> completions_;  ///< Taken from WorkerContext::completions.
   SendQueueLimit send_queue_limit_;
-  std::uint64_t paced_byte_count_ = 0;  ///< WorkerCounters::sent_bytes as of the last check_send_queue().
-  SecondRenderingBudget second_budget_;
+  std::uint64_t paced_byte_count_ = 0;    ///< WorkerCounters::sent_bytes as of the last check_send_queue().
   TimePoint pacing_time_ = distant_past;  ///< When RenderLimits::frame_count_max last held back a frame.
   TimePoint update_time_ = distant_past;
   LongPathDetector long_paths_;

@@ -3,13 +3,42 @@
 #include "edge/frame_description.h"
 
 namespace twinrender {
+namespace {
+
+/// Outlasts a radio's blackout.
+constexpr Duration lease_duration = 250ms;
+
+}  // namespace
+
+SecondRendering::SecondRendering(const InstanceRecord& record, WorkerContext& context)
+    : context_(context), record_(record) {
+  context_.view_count += record_.get_view_count();
+}
+
+SecondRendering::~SecondRendering() {
+  set_lease(false);
+  context_.view_count -= record_.get_view_count();
+}
+
+void SecondRendering::set_lease(bool has_lease) {
+  context_.second_view_count += has_lease ? record_.get_view_count() : 0;
+  context_.second_view_count -= std::exchange(has_lease_, has_lease) ? record_.get_view_count() : 0;
+}
+
+bool SecondRendering::update_lease(TimePoint now) {
+  const std::uint32_t view_count = context_.second_view_count + (has_lease_ ? 0 : record_.get_view_count());
+  const bool has_room =
+      context_.game.get_profile().has_second_rendering && view_count <= context_.count_spare_frames(now) + 0.5;
+  set_lease(has_lease_ && has_room && now - request_time_ < lease_duration);
+  return has_room;
+}
 
 void SecondRendering::handle_request(TimePoint now, const SecondRequest& request, const FrameEncoder& first_encoder) {
   // The encoder's ticks must rise, and an overtaken request replaces no pending one.
-  if (!context_.game.get_profile().has_second_rendering || request.tick <= submitted_tick_ ||
-      (is_queued_ && request.tick <= request_.tick)) {
+  if (!update_lease(now) || request.tick <= submitted_tick_ || (is_queued_ && request.tick <= request_.tick)) {
     return;
   }
+  set_lease(true);
   if (!encoder_) {
     encoder_ = std::make_unique<FrameEncoder>(context_, record_.get_view_count());
   }

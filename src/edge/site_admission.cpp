@@ -3,6 +3,8 @@
 namespace twinrender {
 namespace {
 
+/// Optional work keeps each of the edge's own resources below this, and thus below the level at which admission reacts.
+constexpr double optional_work_utilization_max = 0.75;
 /// With the client's jitter of up to 50%, a refused client is admitted within about 3.5 s of capacity freeing up.
 constexpr Duration refusal_retry_delay = 2s;
 /// Each admission costs a renderer, two log records and a snapshot in the feed, so each session is rate limited.
@@ -288,6 +290,7 @@ void SiteAdmission::regulate_load(TimePoint now, LoadSample sample) {
       estimator_.get_estimate(false).limit_name == "egress") {
     controller_.discard_capacity_history();
   }
+  host_headroom_.record_sample(sample, table.get_size());
   excuse_feed_outage(now, sample);
   update_capacity(now, sample);
   sample.stall_time = now - feed_lag_time_ < feed_settling_time ? Duration{} : sample.stall_time;
@@ -383,10 +386,12 @@ PoolLimits SiteAdmission::get_pool_limits() const {
 
 void SiteAdmission::fill_view(TimePoint now, EdgeView& view) const {
   view.pressure = drain_rate_ ? shedding_pressure : policy_.get_pressure();
-  const double affordable_count = estimator_.count_shared_resource_instances() *
-                                  std::min(optional_work_percent_max / (100 * site_.settings.utilization_max), 1.0);
-  view.spare_frame_ratio = static_cast<float>(
-      std::clamp(affordable_count / std::max(static_cast<double>(site_.table.get_size()), 1.0) - 1, 0.0, 2.0));
+  const double usable_ratio = std::min(optional_work_utilization_max / site_.settings.utilization_max, 1.0);
+  const double frames_per_tick = usable_ratio * estimator_.count_shared_resource_instances() /
+                                 std::max(static_cast<double>(site_.table.get_size()), 1.0);
+  view.spare_frame_ratio =
+      static_cast<float>(std::clamp(std::min(frames_per_tick - 1, host_headroom_.get_spare_frame_ratio()), 0.0, 1.0));
+  view.worker_frame_count_max = static_cast<float>(usable_ratio * estimator_.get_instances_per_worker());
   view.is_slow = !drain_rate_ && rating_.get_slow_cause();
   view.lateness_ms = get_lateness_ms();
   view.stall_sum_ms = site_.settings.is_admission_enabled ? rating_.get_stall_sum_ms() : 0;

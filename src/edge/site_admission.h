@@ -4,6 +4,7 @@
 #include "edge/admission/cpu_controller.h"
 #include "edge/admission/egress_budget.h"
 #include "edge/admission/eviction_credits.h"
+#include "edge/admission/host_headroom.h"
 #include "edge/admission/server_rating.h"
 #include "edge/feed_lag_monitor.h"
 #include "edge/handshake_server.h"
@@ -101,6 +102,7 @@ class SiteAdmission final : public AdmissionHandler {
   StallMonitor stall_monitor_;
   bool is_trial_running_ = false;  ///< As of the capacity of policy_. See CpuSupply.
   EgressBudget egress_;
+  HostHeadroom host_headroom_;
   TimePoint feed_lag_time_ = distant_past;
   std::size_t limited_instance_count_ = 0;
   /// The highest instance count of the current evacuation, and the number of evacuations that are due.

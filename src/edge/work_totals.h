@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <limits>
+#include <optional>
 #include <vector>
 
 #include "protocol/time.h"
@@ -72,6 +73,9 @@ struct HostSample {
   std::uint64_t queued_byte_count = 0;
   /// What the CPU affinity and quota allow.
   double core_count = std::numeric_limits<double>::infinity();
+  /// The load of all processes and the hypervisor on the affinity's cores, from 0 to 1. Only some samples have it, and
+  /// it covers the time since the previous one of those.
+  std::optional<double> utilization;
   /// The network interface's speed.
   double link_bytes_per_s = std::numeric_limits<double>::infinity();
 };

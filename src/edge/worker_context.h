@@ -10,9 +10,9 @@
 #include "edge/edge_view.h"
 #include "edge/egress_pacer.h"
 #include "edge/pose_replay.h"
+#include "edge/queueing_backoff.h"
 #include "edge/received_reports.h"
 #include "edge/renderers/encoding_pacer.h"
-#include "edge/second_rendering_backoff.h"
 #include "edge/stalls/stall_report_limiter.h"
 #include "protocol/aligned_bytes.h"
 #include "protocol/burst_allowance.h"
@@ -112,9 +112,14 @@ struct WorkerCounters {
 struct WorkerContext {
   /// See StreamStatus::is_edge_late.
   [[nodiscard]] bool is_late(TimePoint now) const { return now < lateness_end_time; }
-  /// True if neither the edge's CPU nor its link has shown a limit, so the worker may start optional work.
-  [[nodiscard]] bool has_spare_capacity(TimePoint now) const {
-    return !second_backoff.is_paused() && !view->has_recent_egress_limit && get_send_queue_time(now) == Duration{};
+  /// Returns the optional frames per tick that the worker, its host and its network have room for.
+  [[nodiscard]] double count_spare_frames(TimePoint now) const {
+    if (view->has_recent_egress_limit || get_send_queue_time(now) > Duration{}) {
+      return 0;
+    }
+    const auto required_count = static_cast<double>(view_count);
+    return second_backoff.get_allowed_ratio() *
+           std::clamp(view->worker_frame_count_max - required_count, 0.0, view->spare_frame_ratio * required_count);
   }
   /// Returns about how long recent datagrams have waited in the kernel. See SendQueueLimit.
   [[nodiscard]] Duration get_send_queue_time(TimePoint now) const {
@@ -140,8 +145,11 @@ struct WorkerContext {
   Mailbox<RoutingId> completions{std::numeric_limits<std::size_t>::max()};
   /// Names the instances that have a pending SecondRequest, oldest first.
   std::deque<RoutingId> second_requests;
+  QueueingBackoff second_backoff;
   bool has_room_for_second_renderings = false;  ///< As of the last poll.
-  SecondRenderingBackoff second_backoff;
+  /// The views of all instances, and of those with a lease for second renderings.
+  std::uint32_t view_count = 0;
+  std::uint32_t second_view_count = 0;
   /// A Downlink may have shards that wait for their burst.
   bool has_paced_shards = false;
   /// A tick in the FrameQueue may wait for a FrameCredit.

@@ -1,9 +1,11 @@
 #include "daemon/host_requirements.h"
 
 #include <gmock/gmock.h>
+#include <sched.h>
 
 #include <fstream>
 
+#include "daemon/utilization_meter.h"
 #include "runtime/address_text.h"
 #include "support/temporary_directory.h"
 
@@ -42,6 +44,27 @@ class HostMeasurement : public testing::Test {
 
   TemporaryDirectory root;
 };
+
+TEST_F(HostMeasurement, utilization_covers_the_cores_of_the_affinity_and_counts_stolen_time_twice) {
+  UtilizationMeter meter(root.get_path());
+  const auto measure_utilization = [&](Duration time, std::string_view own_counts) {
+    cpu_set_t cores;
+    sched_getaffinity(0, sizeof cores, &cores);
+    std::string text = "cpu  1 1 1 1 1 1 1 1 0 0\n";
+    for (int index = 0; index < CPU_SETSIZE; ++index) {
+      text += fmt::format("cpu{} {} 0 0\n", index, CPU_ISSET(index, &cores) ? own_counts : "9 0 0 9 0 0 0 0");
+    }
+    write_file("proc/stat", (text + "intr 5\n").c_str());
+    return meter.take_utilization(TimePoint(time));
+  };
+  EXPECT_EQ(measure_utilization(1s, "0 0 0 0 0 0 0 0"), std::nullopt);
+  EXPECT_EQ(measure_utilization(2s, "0 0 0 0 0 0 0 0"), std::nullopt);
+  EXPECT_EQ(measure_utilization(3s, "100 0 0 100 0 0 0 0"), std::nullopt);
+  EXPECT_NEAR(measure_utilization(4s, "130 0 0 160 10 0 0 0").value(), 0.3, 1e-6);
+  EXPECT_EQ(measure_utilization(4050ms, "130 0 0 160 10 0 0 0"), std::nullopt);
+  // 20% of lower priority, 50% idle and 15% stolen.
+  EXPECT_NEAR(measure_utilization(5s, "145 20 0 210 10 0 0 15").value(), 0.45, 1e-6);
+}
 
 TEST_F(HostMeasurement, the_machine_and_each_cgroup_limit_the_available_memory) {
   write_file("proc/meminfo", "MemTotal: 9000 kB\nMemAvailable: 4000 kB\n");

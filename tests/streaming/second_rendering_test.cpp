@@ -178,6 +178,43 @@ TEST_F(RecurringDelay, of_a_shared_path_pauses_second_renderings) {
   EXPECT_EQ(measure_second_rendering_ratio(), 0);
 }
 
+TEST_F(RecurringDelay, of_a_shared_uplink_pauses_second_renderings) {
+  add_downlink_stalls({0, 1, 2, 3, 4, 5, 6, 7}, start_s, 0.04, 0.5);
+  for (LinkEvent& event : scenario.link_events) {
+    event.direction = LinkDirection::uplink;
+  }
+  EXPECT_EQ(measure_second_rendering_ratio(), 0);
+}
+
+TEST(SecondRendering, stops_within_150_ms_on_a_host_that_loses_time_in_short_slices) {
+  Scenario scenario = create_stalling_players(8);
+  scenario.node_stalls = {{FaultTarget::edge_site, 0, 6, 12, 0.021, 0.009}};
+  const ModifiedCreatures game;
+  SimulatedCluster cluster(scenario, game,
+                           {.configure_edge = [](std::size_t, EdgeSettings& edge) { edge.worker_count = 1; }});
+  cluster.advance_time(6150ms - cluster.get_time());
+  const std::size_t count = game.second_rendering_count;
+  EXPECT_GT(count, 0);
+  cluster.advance_time(5s);
+  EXPECT_EQ(game.second_rendering_count, count);
+}
+
+TEST(SecondRendering, leaves_half_of_a_shared_host_idle) {
+  const ModifiedCreatures game;
+  SimulatedCluster cluster(create_stalling_players(8), game);
+  const auto count_second_renderings = [&](double utilization) {
+    cluster.get_site("s1").get_host().set_utilization(utilization);
+    cluster.advance_time(1s);
+    game.second_rendering_count = 0;
+    cluster.advance_time(1s);
+    return game.second_rendering_count;
+  };
+  cluster.advance_time(5s - cluster.get_time());
+  EXPECT_GT(count_second_renderings(0.3), 0.85 * 8 * ticks_per_second);
+  EXPECT_EQ(count_second_renderings(0.7), 0);
+  EXPECT_GT(count_second_renderings(0.3), 0.85 * 8 * ticks_per_second);
+}
+
 TEST(SecondRendering, of_a_defective_twin_fails_the_gate) {
   ModifiedCreatures game;
   game.frame_hook = [](const std::string& site_id, const Scene& scene, MutableByteView frame) {
