@@ -57,13 +57,9 @@ GapForecast GapHistory::compute_forecast() const {
   }
   std::vector<Gap> sorted(gaps_.begin(), gaps_.end());
   std::ranges::sort(sorted, std::greater{}, &Gap::length);
-  // Gaps of one cause differ by their phase against the ticks, and by jitter.
-  const bool is_longest_recurring = gaps_.size() > 2 && sorted[0].length <= sorted[1].length + tick_period * 3 / 2;
-  const Duration recurring_length = sorted[is_longest_recurring ? 0 : 1].length;
   std::erase_if(sorted, [](const Gap& gap) { return gap.is_edge_pause; });
   const std::size_t typical_index = std::max(gaps_.size() / 2, sample_count_min - 1);
-  return {recurring_length, typical_index < sorted.size() ? sorted[typical_index].length : Duration{},
-          is_random_process()};
+  return {typical_index < sorted.size() ? sorted[typical_index].length : Duration{}, is_random_process()};
 }
 
 }  // namespace twinrender

@@ -17,10 +17,8 @@ struct Gap {
   bool is_late_resend = false;
 };
 
-/// The lengths of a session's next gaps. Both are 0 without recurring gaps.
+/// The pattern of a session's gaps. DelayForecast has their longest length.
 struct GapForecast {
-  /// The longest recent gap that is no outlier: one gap alone is no evidence of another.
-  Duration recurring_length{};
   /// At least four recent gaps, and most of them, were this long and no pause of an edge. Otherwise it is 0.
   Duration typical_length{};
   /// True if the gaps are frequent and not periodic.

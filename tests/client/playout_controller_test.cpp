@@ -163,6 +163,22 @@ TEST_F(Playout, recurring_pauses_of_an_edge_earn_slack_but_no_input_latency) {
   EXPECT_EQ(plan.state_lag_min, 0U);
 }
 
+TEST_F(Playout, the_delay_that_an_edge_states_is_added_gradually_except_at_a_join) {
+  conditions.is_near_handover = true;
+  Duration lead = run_for(1s).pose_lead;
+  conditions.edge_pause = 40ms;
+  for (int count = 0; count < ticks_per_second / 2; ++count) {
+    const Duration previous_lead = std::exchange(lead, run_for(tick_period).pose_lead);
+    EXPECT_LT(lead - previous_lead, tick_period / 2);
+  }
+  EXPECT_GE(run_for({}).slack, 100ms);
+  conditions.link.is_settled = false;
+  conditions.edge_pause = {};
+  expect_clean_timing(run_for(1s));
+  conditions.edge_pause = 40ms;
+  EXPECT_GE(run_for({}).slack, 100ms);
+}
+
 TEST_F(Playout, a_slow_decoder_takes_none_of_the_slack) {
   for (int count = 0; count < 1000; ++count) {
     controller.record_decode_time(6ms);

@@ -96,12 +96,13 @@ TEST_F(GapMeterTest, a_run_of_late_frames_is_one_gap_of_their_largest_delay) {
   EXPECT_FALSE(gap.is_edge_pause);
 }
 
-TEST_F(GapMeterTest, a_period_in_which_the_edge_is_late_is_one_pause) {
+TEST_F(GapMeterTest, each_pause_of_a_late_edge_is_a_gap) {
   for (const int index : {1, 4}) {
     deliver_frame(index, 30ms, true);
     deliver_frame(index + 1, 14ms, true);
     deliver_frame(index + 2, 0ms, true);
   }
+  EXPECT_TRUE(measure_gap(get_time(6, 0ms)).value().is_edge_pause);
   EXPECT_TRUE(measure_gap(get_time(6, 0ms)).value().is_edge_pause);
   EXPECT_FALSE(measure_gap(get_time(6, 0ms)));
 }

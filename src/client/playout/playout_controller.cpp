@@ -32,6 +32,9 @@ constexpr Duration downlink_margin_max = 40ms;
 constexpr Duration state_lag_hysteresis = 2ms;
 /// The lead falls by 1 ms in this many, so that the requests never pause.
 constexpr int release_time_per_lead = 4;
+/// Added lead costs the edge as many extra frames, and all sessions of a slow edge add it together. There it rises by
+/// 1 ms in this many.
+constexpr int rise_time_per_lead = 3;
 constexpr Duration overdue_time_min = 8ms;
 
 std::int64_t count_started_ticks(Duration duration) {
@@ -53,8 +56,8 @@ Duration get_required_delay(const LinkEstimate& link, Duration state_transit_tim
 }
 
 void PlayoutController::record_gap(TimePoint now, const Gap& gap) {
-  // The whole budget would not even halve the freeze of a longer gap.
-  if (gap.length <= 2 * get_slack_max()) {
+  delays_.record_delay(now, gap.length, get_gap_max());
+  if (gap.length <= get_gap_max()) {
     gaps_.record_gap(now, gap);
     gap_time_ = gap.is_late_resend ? gap_time_ : now;
   }
@@ -76,8 +79,9 @@ Duration PlayoutController::get_slack_floor(const PlayoutConditions& conditions)
 Duration PlayoutController::choose_slack(TimePoint now, const PlayoutConditions& conditions,
                                          const GapForecast& forecast) {
   const Duration slack_max = get_slack_max();
-  const Duration gap = std::max({forecast.recurring_length, conditions.edge_pause,
-                                 conditions.expected_gap <= slack_max ? conditions.expected_gap : Duration{}});
+  const Duration measured_delay = std::max(delays_.get_length(now), conditions.edge_pause);
+  const Duration gap =
+      std::max(measured_delay, conditions.expected_gap <= slack_max ? conditions.expected_gap : Duration{});
   const bool needs_resends = conditions.link.has_long_bursts() && tuning_.is_retransmission_enabled;
   const Duration jitter_margin = get_jitter_margin(conditions.link);
   const bool has_long_tail = gap > base_slack + jitter_margin || needs_resends;
@@ -88,8 +92,7 @@ Duration PlayoutController::choose_slack(TimePoint now, const PlayoutConditions&
   timing_.is_link_noisy = (needs_resends && conditions.link.time_since_burst < long_path_memory) ||
                           jitter_margin > Duration{} || has_overlap_burst_;
   // One gap gives no forecast, but stalls of a host tend to recur, and a handover cannot afford the second one.
-  // Added lead requests several frames at once, which would prolong the stalls of a busy edge.
-  const bool has_recent_gap = !conditions.is_edge_busy && now - gap_time_ < clean_interval;
+  const bool has_recent_gap = now - gap_time_ < clean_interval;
   // An overlap has two decodes and a comparison per tick. Only the slack absorbs the backlog of a slower device.
   const bool is_decoder_slow = 3 * mean_decode_time_ > tick_period;
   if (conditions.is_near_handover && (has_long_tail || timing_.is_path_long || has_recent_gap || is_decoder_slow ||
@@ -101,8 +104,8 @@ Duration PlayoutController::choose_slack(TimePoint now, const PlayoutConditions&
   Duration slack{};
   if (timing_.whole_budget_time) {
     slack = slack_max;
-  } else if (timing_.has_unbounded_gaps ||
-             (has_recent_gap && timing_.is_path_long && !conditions.link.has_recent_queue)) {
+  } else if (timing_.has_unbounded_gaps || ((has_recent_gap || measured_delay > base_slack + jitter_margin) &&
+                                            timing_.is_path_long && !conditions.link.has_recent_queue)) {
     // It takes seconds to tell random bursts from periodic ones, so a long path assumes them from its first gap on.
     slack =
         std::max(gap + gap_margin, base_slack + from_seconds(burst_budget_share * to_seconds(tuning_.latency_budget)));
@@ -137,10 +140,15 @@ const RequestTiming& PlayoutController::plan_timing(TimePoint now, const Playout
   const bool has_long_gaps = timing_.has_unbounded_gaps || typical_gap > short_gap_max;
   timing_.input_latency_max = usual_input_latency_max + (has_long_gaps ? long_gap_input_latency : Duration{});
   // Slack would only delay a replacement's first picture.
-  const Duration release = (now - std::exchange(plan_time_, now)) / release_time_per_lead +
-                           (conditions.has_source_failed ? latency_budget_max : Duration{});
-  gap_slack_ = std::max(conditions.has_source_failed ? Duration{} : choose_slack(now, conditions, forecast),
-                        gap_slack_ - std::max(release, conditions.round_trip - timing_.round_trip));
+  const Duration elapsed_time = now - std::exchange(plan_time_, now);
+  const Duration release =
+      elapsed_time / release_time_per_lead + (conditions.has_source_failed ? latency_budget_max : Duration{});
+  Duration slack = conditions.has_source_failed ? Duration{} : choose_slack(now, conditions, forecast);
+  // A join has no earlier frames that a burst could delay.
+  if ((conditions.is_edge_busy || conditions.edge_pause > Duration{}) && conditions.link.is_settled) {
+    slack = std::min(slack, std::max(gap_slack_, timing_.slack) + elapsed_time / rise_time_per_lead);
+  }
+  gap_slack_ = std::max(slack, gap_slack_ - std::max(release, conditions.round_trip - timing_.round_trip));
 
   // The floor counts even beyond the budget, with the tick that rounding may add to it.
   const Duration budget =

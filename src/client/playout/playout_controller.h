@@ -3,6 +3,7 @@
 #include "client/api/client_settings.h"
 #include "client/playout/decode_latency_meter.h"
 #include "client/rate/rate_controller.h"
+#include "protocol/delay_forecast.h"
 #include "protocol/gap_history.h"
 
 namespace twinrender {
@@ -84,18 +85,21 @@ class PlayoutController {
   void record_decode_latency(Duration latency) { decode_latency_.add_sample(latency); }
   [[nodiscard]] Duration get_decode_latency() const { return decode_latency_.get_latency(); }
 
-  /// Lead is added at once and given back gradually, so call it at least once per tick.
+  /// The lead changes gradually, so call it at least once per tick.
   const RequestTiming& plan_timing(TimePoint now, const PlayoutConditions& conditions);
   [[nodiscard]] const RequestTiming& get_timing() const { return timing_; }
 
  private:
   [[nodiscard]] Duration get_slack_max() const { return base_slack + tuning_.latency_budget; }
+  /// The whole budget would not even halve the freeze of a longer gap.
+  [[nodiscard]] Duration get_gap_max() const { return 2 * get_slack_max(); }
   /// Returns the slack that even the frame of an input keeps.
   [[nodiscard]] Duration get_slack_floor(const PlayoutConditions& conditions) const;
   /// Returns the slack if base_slack is too little, and otherwise 0. Sets is_link_noisy and whole_budget_time.
   [[nodiscard]] Duration choose_slack(TimePoint now, const PlayoutConditions& conditions, const GapForecast& forecast);
 
   const ClientTuning& tuning_;
+  DelayForecast delays_;
   GapHistory gaps_;
   TimePoint long_path_time_ = distant_past;  ///< When the path was last longer than the reference link.
   TimePoint gap_time_ = distant_past;        ///< Of the latest entry of gaps_ that may be a stall.

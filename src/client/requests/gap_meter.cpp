@@ -31,7 +31,6 @@ std::optional<Gap> GapMeter::measure_gap(TimePoint now, const ClientContext& con
       context.requested_tick - measured_tick_ > ticks_per_second) {
     skip_through(context.requested_tick);
   }
-  has_counted_pause_ = has_counted_pause_ && source.get_status().is_edge_late;
   stall_start_time_ = never;
   while (measured_tick_ < context.requested_tick) {
     const SentRequest* sent = requests.find_request(measured_tick_ + 1);
@@ -52,9 +51,8 @@ std::optional<Gap> GapMeter::measure_gap(TimePoint now, const ClientContext& con
       gap_ = delay > gap_.length
                  ? Gap{delay, arrival->edge_delay > delay / 2, is_single_resend(context, source, *arrival, delay)}
                  : gap_;
-    } else if (const Gap gap = std::exchange(gap_, {});
-               gap.length > Duration{} && !(gap.is_edge_pause && std::exchange(has_counted_pause_, true))) {
-      return gap;
+    } else if (gap_.length > Duration{}) {
+      return std::exchange(gap_, {});
     }
   }
   return std::nullopt;

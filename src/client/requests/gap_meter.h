@@ -10,8 +10,7 @@ namespace twinrender {
                                              const SentRequest& sent);
 
 /// Measures the gaps of the displayed stream, as PlayoutController defines them. A frame's delay counts from its
-/// earliest arrival, so the lead does not affect it. A period in which the edge is late counts as one pause, so
-/// recurring pauses earn lead and an overload does not.
+/// earliest arrival, so the lead does not affect it.
 class GapMeter {
  public:
   /// Evaluates the requested ticks in order, as far as their outcome is known. Returns a gap that has ended, if any.
@@ -39,7 +38,6 @@ class GapMeter {
   TimePoint late_resend_time_ = distant_past;
   bool is_resend_recurring_ = false;
   Gap gap_;
-  bool has_counted_pause_ = false;  ///< Since the edge became late.
 };
 
 }  // namespace twinrender

@@ -40,10 +40,8 @@ StallAggregator::StallAggregator(GeoPosition site_position, BootId boot_id, Dura
 void StallAggregator::record_poll(TimePoint now) {
   const TimePoint previous_time = std::exchange(poll_time_, now).value_or(now);
   // A pause also delays the requests that were waiting for the next poll.
-  if (encode_gap(now - previous_time - poll_interval_)) {
-    pauses_.record_gap(now, {now - previous_time});
-    pause_length_ = pauses_.update_forecast(now).recurring_length;
-  }
+  delays_.record_delay(now, now - previous_time, learned_gap_max + poll_interval_);
+  pause_length_ = delays_.get_length(now);
 }
 
 void StallAggregator::add_report(TimePoint now, const ReportedStall& stall) {
@@ -91,7 +89,7 @@ std::optional<ReportStallsCommand> StallAggregator::take_command(TimePoint now, 
     return std::nullopt;
   }
   command_time_ = advance_on_grid(command_time_.value_or(now), command_interval, now);
-  pause_length_ = pauses_.update_forecast(now).recurring_length;
+  pause_length_ = delays_.get_length(now);
   interior_gaps_.finish_second();
   absl::erase_if(reporters_, [&](const auto& entry) { return now - entry.second.last_report_time > reporter_timeout; });
   hotspot_finder_.finish_second();

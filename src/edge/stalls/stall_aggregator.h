@@ -2,7 +2,7 @@
 
 #include "edge/stalls/hotspot_finder.h"
 #include "protocol/commands.h"
-#include "protocol/gap_history.h"
+#include "protocol/delay_forecast.h"
 
 namespace twinrender {
 
@@ -38,7 +38,7 @@ class StallAggregator {
   GapSample boundary_sample_;
   GapSample interior_sample_;
   GapStatistics interior_gaps_;
-  GapHistory pauses_;
+  DelayForecast delays_;
   Duration pause_length_{};
   HotspotFinder hotspot_finder_;
 
