@@ -9,6 +9,7 @@
 #include <cstring>
 #include <mutex>
 
+#include "protocol/datagram.h"
 #include "protocol/errors.h"
 #include "protocol/wire.h"
 
@@ -68,6 +69,26 @@ void visit_bundle(ByteView bundle, absl::FunctionRef<void(const Address&, ByteVi
       visit(edge, datagram,
             std::clamp(time, *send_time - LinkRelay::delay_max, *send_time + LinkRelay::delay_max) - *send_time);
     }
+  }
+}
+
+void send_coalesced(std::span<DelayedDatagram> datagrams, DatagramSender& sender) {
+  // The kernel passes a whole message to the socket that its first datagram selects. See UdpSocket::open_group().
+  const auto get_socket_key = [](const DelayedDatagram& datagram) {
+    const Bytes& data = datagram.data;
+    return std::tuple(datagram.peer, data.front(), data[worker_index_offset]);
+  };
+  std::ranges::stable_sort(datagrams, {}, get_socket_key);
+  for (auto next = datagrams.begin(); next != datagrams.end();) {
+    DelayedDatagram& first = *next++;
+    const std::size_t segment_size = first.data.size();
+    // Only the last segment may be shorter.
+    for (; next != datagrams.end() && get_socket_key(*next) == get_socket_key(first) &&
+           next->data.size() <= segment_size && first.data.size() % segment_size == 0;
+         ++next) {
+      first.data.insert(first.data.end(), next->data.begin(), next->data.end());
+    }
+    sender.send_segments(first.peer, first.data, segment_size);
   }
 }
 
@@ -171,8 +192,8 @@ class DatagramRelay::Forwarder {
 
   void watch_socket(const UdpSocket& socket, void* peer) const;
   void queue_bundle(const Address& peer, MutableByteView bundle);
-  /// Sends the first datagram of peer.uplink to its edge.
-  void deliver_datagram(Peer& peer);
+  /// Sends the datagrams of peer.uplink that are due by time to their edges.
+  void deliver_datagrams(Peer& peer, TimePoint time);
   void bundle_downlink(const Address& peer, UdpSocket& socket);
   void add_heartbeats();
 
@@ -182,6 +203,7 @@ class DatagramRelay::Forwarder {
   BundleWriter writer_{socket_};
   Peers peers_;
   BufferPool buffers_;
+  std::vector<DelayedDatagram> due_datagrams_;
   TimePoint downlink_time_ = distant_past;
   std::map<Address, TimePoint> subscription_times_;  ///< By peer.
   TimePoint heartbeat_time_ = distant_past;
@@ -269,10 +291,7 @@ void DatagramRelay::Forwarder::forward_datagrams() {
   add_heartbeats();
   writer_.flush();
   for (auto& [address, peer] : peers_) {
-    while (peer.uplink.get_next_time() <= now) {
-      deliver_datagram(peer);
-    }
-    peer.socket.flush();
+    deliver_datagrams(peer, now);
   }
 }
 
@@ -287,10 +306,16 @@ void DatagramRelay::Forwarder::bundle_downlink(const Address& peer, UdpSocket& s
   hold_time_max_ = std::max(hold_time_max_.load(), hold_time_max);
 }
 
-void DatagramRelay::Forwarder::deliver_datagram(Peer& peer) {
-  DelayedDatagram datagram = peer.uplink.pop();
-  peer.socket.send_datagram(datagram.peer, datagram.data);
-  buffers_.release_buffer(std::move(datagram.data));
+void DatagramRelay::Forwarder::deliver_datagrams(Peer& peer, TimePoint time) {
+  while (peer.uplink.get_next_time() <= time) {
+    due_datagrams_.push_back(peer.uplink.pop());
+  }
+  send_coalesced(due_datagrams_, peer.socket);
+  peer.socket.flush();
+  for (DelayedDatagram& datagram : due_datagrams_) {
+    buffers_.release_buffer(std::move(datagram.data));
+  }
+  due_datagrams_.clear();
 }
 
 void DatagramRelay::Forwarder::add_heartbeats() {
@@ -324,9 +349,10 @@ void DatagramRelay::Forwarder::queue_bundle(const Address& peer, MutableByteView
   }
   const TimePoint receive_time = socket_.get_receive_time();
   visit_bundle(bundle, [&](const Address& edge, ByteView datagram, Duration offset) {
-    if (edge.ip == address_.ip && std::ranges::binary_search(relay_.edges_, edge)) {
+    if (datagram.size() > worker_index_offset && edge.ip == address_.ip &&
+        std::ranges::binary_search(relay_.edges_, edge)) {
       if (entry->second.uplink.is_full()) {
-        deliver_datagram(entry->second);
+        deliver_datagrams(entry->second, entry->second.uplink.get_next_time());
       }
       entry->second.uplink.push({receive_time + offset, buffers_.copy_data(datagram), edge});
     }

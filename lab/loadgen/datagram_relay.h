@@ -17,6 +17,10 @@ namespace twinrender {
 /// time minus the send time, limited to LinkRelay::delay_max either way.
 void visit_bundle(ByteView bundle, absl::FunctionRef<void(const Address&, ByteView, Duration)> visit);
 
+/// Sends consecutive datagrams for one worker of an edge as one segmented message, which passes the network stack once.
+/// Each worker's datagrams keep their order. It modifies datagrams, each of which must contain worker_index_offset.
+void send_coalesced(std::span<DelayedDatagram> datagrams, DatagramSender& sender);
+
 /// Collects datagrams, each with the address of its edge and a time, into one bundle per destination. An uplink
 /// datagram has its delivery time, and a downlink datagram the time at which the relay's host received it.
 class BundleWriter {

@@ -1,6 +1,6 @@
 #include "loadgen/datagram_relay.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -28,7 +28,7 @@ TEST(DatagramRelay, carries_datagrams_both_ways_and_only_to_known_edges) {
   RelayClient client({player_host.ip, relay_port});
   ASSERT_TRUE(client.is_remote(edge.get_local_address()));
 
-  client.send_datagram(other_service.get_local_address(), Bytes{1}, TimePoint{});
+  client.send_datagram(other_service.get_local_address(), Bytes{1, 1}, TimePoint{});
   client.send_datagram(edge.get_local_address(), Bytes{2, 3}, TimePoint{});
   client.flush(TimePoint{});
   const Bytes frame(3000, 7);
@@ -70,7 +70,7 @@ TEST(DatagramRelay, bundles_the_uplink_during_its_link_delay_and_delivers_nothin
   const TimePoint start_time = std::chrono::steady_clock::now();
   const std::array<Duration, 3> delays{15ms, 3ms, 9ms};
   for (std::size_t index = 0; index < delays.size(); ++index) {
-    client.send_datagram(edge.get_local_address(), Bytes(1, index), start_time + delays[index]);
+    client.send_datagram(edge.get_local_address(), Bytes(2, index), start_time + delays[index]);
   }
   EXPECT_FALSE(client.flush(start_time + 2ms));
   EXPECT_TRUE(client.flush(start_time + 3ms));
@@ -85,6 +85,23 @@ TEST(DatagramRelay, bundles_the_uplink_during_its_link_delay_and_delivers_nothin
         return indexes.size() == delays.size();
       },
       delivery_timeout);
+}
+
+TEST(DatagramRelay, coalesces_only_the_datagrams_of_one_worker_and_keeps_their_order) {
+  struct RecordingSender final : DatagramSender {
+    void send_segments(const Address& destination, ByteView data, std::size_t segment_size) override {
+      messages.push_back(fmt::format("{}:{}/{}", destination.port, fmt::join(data, ""), segment_size));
+    }
+    std::vector<std::string> messages;
+  } sender;
+  const Address first_edge{.port = 1};
+  std::vector<DelayedDatagram> datagrams{{{}, {3, 0, 1}, first_edge},  {{}, {3, 1, 2}, first_edge},
+                                         {{}, {3, 0, 3}, {.port = 2}}, {{}, {3, 0, 4}, first_edge},
+                                         {{}, {1, 0, 5}, first_edge},  {{}, {3, 0}, first_edge},
+                                         {{}, {3, 0, 6}, first_edge},  {{}, {3, 0, 7, 7}, first_edge}};
+  send_coalesced(datagrams, sender);
+  EXPECT_EQ(sender.messages,
+            (std::vector<std::string>{"1:105/3", "1:30130430/3", "1:306/3", "1:3077/4", "1:312/3", "2:303/3"}));
 }
 
 TEST(DatagramRelay, sends_heartbeats_only_to_peers_that_have_subscribed) {
