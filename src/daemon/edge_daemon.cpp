@@ -83,6 +83,9 @@ std::deque<WorkerLoop> open_workers(const EdgeConfig& config, const NodeHooks& h
   for (std::size_t index = 0; index < config.settings.worker_count; ++index) {
     workers.emplace_back(index, std::move(sockets[index]), std::exchange(sockets.back(), nullptr),
                          hooks.should_drop_datagram);
+    if (index > 0) {
+      workers[index].set_predecessor(workers[index - 1]);
+    }
   }
   return workers;
 }

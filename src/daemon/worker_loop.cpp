@@ -1,6 +1,7 @@
 #include "daemon/worker_loop.h"
 
 #include <poll.h>
+#include <sched.h>
 #include <sys/socket.h>
 
 #include "runtime/system_random.h"
@@ -33,19 +34,38 @@ void WorkerLoop::run(EdgeNode& node, const std::stop_token& stop_token, const st
   const TimePoint origin = Clock::now() - poll_interval * SystemRandom().draw<std::uint16_t>() / 65536;
   // This ends an idle worker's poll(), although the socket is not connected.
   const std::stop_callback interrupt_poll(stop_token, [this] { shutdown(socket_->get_descriptor(), SHUT_RD); });
+  affinity_.attach_thread();
   while (!stop_token.stop_requested()) {
     const TimePoint start_time = Clock::now();
-    if (run_pass(node, poll_site)) {
+    const bool has_due_frames = run_pass(node, poll_site);
+    const TimePoint now = Clock::now();
+    const bool is_idle = !poll_site && now - activity_time_ > idle_threshold;
+    const bool may_follow = predecessor_ != nullptr && !is_idle && node.has_cheap_frames();
+    chain_link_.record_pass(start_time, now, may_follow ? &predecessor_->chain_link_ : nullptr);
+    if (!chain_link_.is_following()) {
+      affinity_.set_core(std::nullopt);
+    }
+    if (has_due_frames) {
       continue;
     }
-    const TimePoint now = Clock::now();
-    if (!poll_site && now - activity_time_ > idle_threshold) {
+    wake_successor();
+    if (is_idle) {
       socket_->wait_for_datagram(std::min((now - activity_time_) / 10, idle_timeout_max));
+    } else if (chain_link_.is_following()) {
+      // The timeout applies only if the predecessor's wake-up is a poll interval overdue.
+      wait_for_completion(std::max(start_time + 2 * poll_interval - now, Duration{}), false);
     } else {
       // A pass that overruns a poll time must not omit that poll, or datagrams would wait for two intervals.
       const TimePoint poll_time = start_time + poll_interval - (start_time - origin) % poll_interval;
       wait_for_poll(node, poll_time);
     }
+  }
+}
+
+void WorkerLoop::wake_successor() {
+  if (successor_ != nullptr && successor_->chain_link_.is_following()) {
+    successor_->affinity_.set_core(sched_getcpu());
+    successor_->wake_up();
   }
 }
 

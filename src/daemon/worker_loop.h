@@ -5,6 +5,7 @@
 #include <functional>
 #include <stop_token>
 
+#include "daemon/wake_chain.h"
 #include "edge/edge_node.h"
 #include "engine_process/owned_descriptor.h"
 #include "runtime/udp_socket.h"
@@ -23,6 +24,11 @@ class WorkerLoop final : public DatagramSender {
         handshake_socket_(std::move(handshake_socket)),
         should_drop_datagram_(std::move(should_drop_datagram)) {}
 
+  /// Call it before either loop runs. See WakeChainLink.
+  void set_predecessor(WorkerLoop& predecessor) {
+    predecessor_ = &predecessor;
+    predecessor.successor_ = this;
+  }
   /// Worker 0 passes poll_site, which runs between reading the socket and rendering. The other workers pass nothing,
   /// and block on their socket while they are idle.
   void run(EdgeNode& node, const std::stop_token& stop_token, const std::function<void()>& poll_site);
@@ -39,6 +45,8 @@ class WorkerLoop final : public DatagramSender {
  private:
   /// Returns true if frames are still due.
   bool run_pass(EdgeNode& node, const std::function<void()>& poll_site);
+  /// Starts the successor's pass on this thread's core, if it follows.
+  void wake_successor();
   /// Sleeps until poll_time, except to send the frames that renderers complete meanwhile. See also
   /// EdgeNode::should_poll_on_arrival().
   void wait_for_poll(EdgeNode& node, TimePoint poll_time);
@@ -61,6 +69,10 @@ class WorkerLoop final : public DatagramSender {
   OwnedDescriptor completion_event_{check_system_call(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")};
   /// Of the last datagram or frame.
   TimePoint activity_time_;
+  WorkerLoop* predecessor_ = nullptr;
+  WorkerLoop* successor_ = nullptr;
+  WakeChainLink chain_link_;
+  ThreadAffinity affinity_;
 };
 
 }  // namespace twinrender

@@ -149,6 +149,7 @@ void EdgeNode::run_maintenance(TimePoint now) {
   sample.network_stall_time = freeze_quorum_.take_shared_delay(now, table_.get_size());
   site_admission_.regulate_load(now, std::move(sample));
   site_admission_.configure_pacer(now, cpu_pacer_);
+  has_cheap_frames_ = !renderer_pool_ && table_.get_reservation_pool().has_cheap_frames();
   lag_monitor_.sample_lag(now);
   handshake_server_.discard_old_refusals(now);
   table_.reconcile_instances(now, view_);

@@ -40,6 +40,8 @@ class EdgeNode {
   [[nodiscard]] bool should_poll_on_arrival(std::size_t worker_index) const {
     return workers_.get_worker(worker_index).should_poll_on_arrival();
   }
+  /// True if a worker's wake-up costs more than a frame, and only its polls give it work. Runs on any worker's thread.
+  [[nodiscard]] bool has_cheap_frames() const { return has_cheap_frames_; }
   /// Reports time that the worker's thread spent outside its sleep. Admission derives the cost of a session from it.
   void record_busy_time(std::size_t worker_index, Duration busy_time);
   /// host outlives this object. Without one, admission knows only the workers' busy time.
@@ -118,6 +120,7 @@ class EdgeNode {
   EdgeHost unlimited_host_;
   EdgeHost* host_ = &unlimited_host_;
   CpuPacer cpu_pacer_;
+  std::atomic<bool> has_cheap_frames_ = false;
   FreezeQuorum freeze_quorum_;
   TimePoint maintenance_time_;
   LoadSampler load_sampler_{workers_, settings_.poll_interval};

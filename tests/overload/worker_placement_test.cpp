@@ -59,9 +59,17 @@ TEST(WorkerPlacement, a_packed_worker_carries_costlier_frames_on_half_of_a_core)
   EXPECT_EQ(count_missed_refreshes(200, change_load), 0U);
 }
 
+TEST(WorkerPlacement, no_worker_saturates_beside_an_idle_one_when_frames_cost_five_times_as_much) {
+  EXPECT_EQ(count_missed_refreshes(100, [](SimulatedEdge& edge) { edge.set_frame_cost(200us); }), 0U);
+}
+
+TEST(WorkerPlacement, no_worker_saturates_beside_an_idle_one_on_a_fifth_of_the_cores) {
+  EXPECT_EQ(count_missed_refreshes(100, [](SimulatedEdge& edge) { edge.set_cpu_share(0.2); }), 0U);
+}
+
 TEST(WorkerPlacement, known_issue_an_idle_worker_takes_the_excess_of_a_packed_one) {
   const std::uint64_t missed_count =
-      count_missed_refreshes(100, [](SimulatedEdge& edge) { edge.set_frame_cost(200us); });
+      count_missed_refreshes(30, [](SimulatedEdge& edge) { edge.set_frame_cost(700us); });
   EXPECT_KNOWN_FAILURE(EXPECT_EQ(missed_count, 0U));
 }
 

@@ -6,18 +6,22 @@
 namespace twinrender {
 namespace {
 
-/// A packed worker still carries its instances on half of a core after their cost has risen by half, as in a crowd.
-constexpr double packed_ratio_max = 1.0 / 3;
+/// A worker has at most this ratio of its capacity while another is empty.
+constexpr double packed_ratio_max = 1.0 / 8;
 /// At this capacity, a frame costs about as much as a wake-up.
 constexpr double cheap_frame_capacity = 256;
 
 /// The ratio falls with the cost of a frame. It has no threshold, because the frames of a worker's first instances
 /// include its wake-ups, and become cheap only if more instances follow.
 double compute_packing_limit(double capacity) {
-  return capacity * packed_ratio_max * std::clamp(capacity / cheap_frame_capacity, 0.0, 1.0);
+  return capacity * std::clamp(capacity / cheap_frame_capacity / 3, 0.0, packed_ratio_max);
 }
 
 }  // namespace
+
+bool ReservationPool::has_cheap_frames() const {
+  return std::ranges::max(capacities_) >= cheap_frame_capacity;
+}
 
 Reservation ReservationPool::reserve_instance(std::uint32_t view_count) {
   const auto indexes = std::views::iota(std::size_t{0}, capacities_.size());

@@ -43,10 +43,12 @@ class ReservationPool {
   }
   /// capacity is a finite instance count.
   void set_worker_capacity(std::size_t worker_index, double capacity) { capacities_[worker_index] = capacity; }
+  /// True if a frame costs some worker less than a wake-up.
+  [[nodiscard]] bool has_cheap_frames() const;
 
-  /// Uses the first worker that is below its packing limit, because the wake-ups of another would cost more than a few
+  /// Uses the first worker that is below its packing limit, because the polls of another would cost more than a few
   /// cheap frames. Otherwise it uses the worker with the most spare capacity, since an instance cannot move when its
-  /// cost rises. See journal/edge-speed.md.
+  /// cost rises. See journal/worker-balance.md.
   [[nodiscard]] Reservation reserve_instance(std::uint32_t view_count = 1);
 
  private:
