@@ -21,7 +21,7 @@ class WakeChainLink {
   [[nodiscard]] bool is_following() const { return is_following_; }
 
  private:
-  double load_ = 0;  ///< The busy ratio of the wall-clock time, so it includes stolen time.
+  double load_ = 0;                         ///< The busy ratio of the wall-clock time, so it includes stolen time.
   TimePoint overload_time_ = distant_past;  ///< When the worker last could not have followed.
   /// The successor's thread reads these two, and the predecessor's is_following_.
   std::atomic<double> chain_load_ = 0;  ///< Of this worker and those that it follows.

@@ -101,7 +101,11 @@ TickOutcome FramePipeline::run_tick(TimePoint now, Duration wait_time) {
   Tick tick = pending.tick;
   do {
     schedule_.finish_tick();
-  } while (frame_rate_ == record_.frame_rate_max && !is_tick_rendered(++tick, frame_rate_, session_id));
+  } while (frame_rate_ == record_.get_frame_rate_max() && !is_tick_rendered(++tick, frame_rate_, session_id));
+  if (frame_rate_ < record_.frame_rate_max && record_.is_throttled && tick > pending.tick) {
+    context_.counters.missed_ticks.add(record_.get_view_count() * (tick - pending.tick - 1) * record_.frame_rate_max /
+                                       ticks_per_second);
+  }
   return outcome;
 }
 

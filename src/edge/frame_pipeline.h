@@ -55,7 +55,7 @@ class FramePipeline {
   [[nodiscard]] PendingFrame get_pending_frame() const {
     PendingFrame frame = schedule_.get_pending_frame();
     frame.role = record_.role;
-    frame.is_rate_limited = record_.frame_rate_max < ticks_per_second;
+    frame.is_rate_limited = record_.get_frame_rate_max() < ticks_per_second;
     frame.is_established = frame_count_ > 0 || (record_.is_recovery && !record_.is_on_trial);
     const bool is_tick_deferred = is_deferred(frame.tick);
     context_.has_deferred_frames |= is_tick_deferred;

@@ -17,6 +17,11 @@ constexpr double ordinary_share_max = 0.75;
 constexpr Duration deferral_time = 500ms;
 /// The backlog of a stall shows no lack of capacity, so it defers nobody for this long.
 constexpr Duration stall_recovery_time = 250ms;
+/// A deferred session still costs its updates, keepalives, resend requests and probes, about half as much as its
+/// frames. Once its frame is this long past its deadline, it is throttled, which ends them.
+constexpr Duration throttle_delay = 2 * tick_period;
+/// The polls without a waiting frame that release all instances. The load of each returns only a round trip later.
+constexpr std::size_t release_poll_count = 64;
 /// A handover's freeze counts for this long after the switch.
 constexpr Duration handover_window = 1s;
 
@@ -76,6 +81,28 @@ void FrameQueue::send_keepalives(TimePoint now, absl::FunctionRef<void(std::size
         std::max(entry.send_time, entry.keepalive_time) < now - keepalive_interval) {
       entry.keepalive_time = now;
       send_status(frame.index);
+    }
+  }
+}
+
+void FrameQueue::update_throttling(TimePoint now,
+                                   absl::FunctionRef<void(std::size_t index, bool is_throttled)> set_throttled) {
+  for (const DueFrame& frame : due_frames_) {
+    Entry& entry = entries_[frame.index];
+    if ((frame.urgency == FrameUrgency::deferred || frame.urgency == FrameUrgency::rate_limited) &&
+        entry.frame.deadline < now - throttle_delay && !entry.is_throttled) {
+      entry.is_throttled = has_throttled_instances_ = true;
+      entry.keepalive_time = now;
+      set_throttled(frame.index, true);
+    }
+  }
+  for (std::size_t count = 1 + entries_.size() / release_poll_count;
+       count > 0 && has_throttled_instances_ && due_frames_.empty(); --count) {
+    const auto entry = std::ranges::min_element(
+        entries_, {}, [](const Entry& other) { return std::pair(!other.is_throttled, other.admission_rank); });
+    has_throttled_instances_ = entry != entries_.end() && std::exchange(entry->is_throttled, false);
+    if (has_throttled_instances_) {
+      set_throttled(entry - entries_.begin(), false);
     }
   }
 }

@@ -48,6 +48,9 @@ class FrameQueue {
   /// Calls send_status with the index of each instance that a backlog has kept silent for so long that its client would
   /// soon suspect a failure.
   void send_keepalives(TimePoint now, absl::FunctionRef<void(std::size_t index)> send_status);
+  /// Throttles each instance that a backlog has starved, and releases the oldest once no frame waits. Calls
+  /// set_throttled for each change.
+  void update_throttling(TimePoint now, absl::FunctionRef<void(std::size_t index, bool is_throttled)> set_throttled);
   /// Returns how long a collected frame has been due.
   [[nodiscard]] Duration get_wait_time(TimePoint now, std::size_t index) const {
     return now - entries_[index].due_time;
@@ -62,6 +65,7 @@ class FrameQueue {
     std::int64_t admission_rank = 0;     ///< 0 for the oldest instance.
     TimePoint send_time = distant_past;  ///< Of the last tick that was not omitted.
     TimePoint keepalive_time = distant_past;
+    bool is_throttled = false;
   };
 
   /// Sets the urgency and rank of due_frames_ for a backlog.
@@ -71,6 +75,7 @@ class FrameQueue {
   bool is_oldest_first_ = false;
   std::vector<Entry> entries_;
   std::vector<DueFrame> due_frames_;
+  bool has_throttled_instances_ = false;
   TimePoint stall_time_ = distant_past;    ///< When a poll was last overdue by more than a tick.
   TimePoint deferral_start_time_ = never;  ///< never without a backlog.
   /// When the next poll is expected, or never if no frame is pending.

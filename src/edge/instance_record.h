@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "edge/admission/frame_rate_limit.h"
 #include "edge/replica/world_version.h"
 #include "imaging/eyes.h"
 #include "protocol/stream_messages.h"
@@ -48,6 +49,7 @@ struct InstanceRecord {
   std::atomic<bool> should_leave = false;
   std::atomic<bool> should_evacuate = false;
   std::atomic<std::uint8_t> frame_rate_max = ticks_per_second;
+  std::atomic<bool> is_throttled = false;      ///< See FrameQueue::update_throttling().
   std::atomic<std::uint8_t> loss_percent = 0;  ///< See StreamUpdate.
   /// Its client still sends updates, but has decoded no new frame for a while.
   std::atomic<bool> is_stalled = false;
@@ -120,6 +122,12 @@ struct InstanceRecord {
   [[nodiscard]] const SessionView* find_attached_session(const WorldVersion& version) const {
     const SessionView* session = version.find_session(identity.session_id);
     return session != nullptr && session->has_instance(incarnation_id, identity.epoch) ? session : nullptr;
+  }
+
+  /// See StreamStatus::frame_rate_max. The gate needs the consecutive frames of both sides of a handover.
+  [[nodiscard]] std::uint8_t get_frame_rate_max() const {
+    const bool is_compared = role == StreamRole::twin || role == StreamRole::handing_over;
+    return is_throttled && !is_compared ? lowest_frame_rate : frame_rate_max.load();
   }
 
   /// Capacity and work count in views.

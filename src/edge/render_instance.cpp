@@ -232,7 +232,7 @@ StreamStatus RenderInstance::create_status(TimePoint now) {
                       .bitrate_max_kbit_per_s = get_view_count() * context_.bitrate_max_kbit_per_s,
                       .is_edge_late = context_.is_late(now),
                       .should_evacuate = record_->should_evacuate || (record_->should_leave && view.is_slow),
-                      .frame_rate_max = record_->frame_rate_max,
+                      .frame_rate_max = record_->get_frame_rate_max(),
                       .has_send_backlog = downlink_.has_backlog(),
                       .are_paths_long = context_.are_paths_long || !view.stalls.suspected_boundary_gaps.is_empty(),
                       .lateness_ms = view.lateness_ms,

@@ -33,6 +33,11 @@ class RenderInstance {
   /// Returns false if the renderer has completed no further frame.
   bool send_completed_frame(TimePoint now) { return send_completed_frame(now, context_.host->read_work_clock()); }
   void send_status(TimePoint now) { downlink_.send_message(create_status(now)); }
+  /// Tells the client at once. See FrameQueue::update_throttling().
+  void set_throttled(TimePoint now, bool is_throttled) {
+    record_->is_throttled = is_throttled;
+    send_status(now);
+  }
   void send_paced_shards(TimePoint now) { downlink_.send_paced_shards(now); }
   /// Replays further past poses within the worker's ReplayBudget.
   void continue_replay() { pipeline_.continue_replay(); }

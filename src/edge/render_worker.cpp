@@ -257,6 +257,10 @@ std::size_t RenderWorker::poll(TimePoint now, std::size_t frame_count_max, Rende
   if (!context_.replay_budget.is_exhausted() && std::exchange(context_.has_pending_replay, false)) {
     std::ranges::for_each(instances_, &RenderInstance::continue_replay);
   }
+  queue_.update_throttling(now, [&](std::size_t index, bool is_throttled) {
+    instances_[index]->set_throttled(now, is_throttled);
+    queue_.set_pending_frame(index, instances_[index]->get_pending_frame());
+  });
   queue_.send_keepalives(now, [&](std::size_t index) { instances_[index]->send_status(now); });
   frame_count += run_second_renderings(now, frame_count_max - frame_count, limits);
   return frame_count;

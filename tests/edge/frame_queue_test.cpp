@@ -75,6 +75,27 @@ TEST_F(FrameOrder, starts_with_starved_instances_and_handovers_and_ends_with_low
   EXPECT_THAT(poll_for(200ms), ElementsAre(3, 2, 1, 0));
 }
 
+TEST_F(FrameOrder, throttles_the_deferred_instances_and_releases_the_oldest_once_no_frame_waits) {
+  std::vector<std::pair<std::size_t, bool>> changes;
+  const auto update_throttling = [&] {
+    queue.update_throttling(now,
+                            [&](std::size_t index, bool is_throttled) { changes.emplace_back(index, is_throttled); });
+    return std::exchange(changes, {});
+  };
+  poll_for(24ms);
+  EXPECT_THAT(update_throttling(), ElementsAre());
+  poll_for(24ms);
+  EXPECT_THAT(update_throttling(), ElementsAre(std::pair(2, true), std::pair(3, true)));
+  EXPECT_THAT(update_throttling(), ElementsAre());
+  for (std::size_t index = 0; index < instance_count; ++index) {
+    queue.finish_frame(now, index, {}, true);
+  }
+  poll_for(0ms);
+  EXPECT_THAT(update_throttling(), ElementsAre(std::pair(2, false)));
+  EXPECT_THAT(update_throttling(), ElementsAre(std::pair(3, false)));
+  EXPECT_THAT(update_throttling(), ElementsAre());
+}
+
 TEST_F(FrameOrder, sends_keepalives_only_to_established_instances) {
   PendingFrame frame = create_frame(3);
   frame.is_established = false;

@@ -48,7 +48,10 @@ void CapacityEstimator::record_sample(const LoadSample& sample, double allowed_c
   const auto exclude_handshakes = [&](Duration time) {
     return to_seconds(std::max(time - host.handshake_time, Duration{}));
   };
-  worker_time_.record_usage(sample, exclude_handshakes(work.busy_time), worker_count_);
+  // Stolen time lowers the capacity while it lasts, but predicts no later peak of the sessions' cost.
+  const bool has_stolen_time = host.cpu_time > Duration{} && host.cpu_time < work.busy_time;
+  worker_time_.record_usage(sample, exclude_handshakes(work.busy_time), worker_count_,
+                            has_stolen_time ? to_seconds(host.cpu_time) / to_seconds(work.busy_time) : 1);
   LoadSample relayed_sample{.interval = sample.interval, .work = work, .has_arrival_burst = sample.has_arrival_burst};
   if (relayed_count_ > 0) {
     for (std::uint64_t* count : {&relayed_sample.work.frame_count, &relayed_sample.work.tick_count}) {
@@ -94,8 +97,9 @@ CapacityEstimate CapacityEstimator::get_estimate(bool is_relayed) const {
     const double count = resource == &cpu_time_ && are_cores_saturated_
                              ? resource->get_saturated_instance_count_max()
                              : exempt_count + resource->get_instance_count_max();
-    estimate.overload_instance_count_max =
-        std::min(estimate.overload_instance_count_max, exempt_count + resource->get_overload_instance_count_max());
+    const double slack_ratio = resource == &worker_time_ ? worker_overload_slack_ratio : shared_overload_slack_ratio;
+    estimate.overload_instance_count_max = std::min(
+        estimate.overload_instance_count_max, exempt_count + resource->get_overload_instance_count_max(slack_ratio));
     if (limit_instance_count(count) < estimate.instance_count_max) {
       estimate.instance_count_max = limit_instance_count(count);
       estimate.is_measured = true;

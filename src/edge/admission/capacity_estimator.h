@@ -17,7 +17,8 @@ struct CapacityEstimate {
   bool is_measured = false;
   /// True if a resource's utilization has exceeded utilization_max in every recent interval.
   bool is_saturated = false;
-  /// The instances at the full frame rate that the resources carry with half the slack that utilization_max leaves.
+  /// The instances at the full frame rate that the resources carry with a part of the slack that utilization_max
+  /// leaves.
   double overload_instance_count_max = std::numeric_limits<double>::infinity();
   /// What limits instance_count_max: "max_sessions", "workers", "gateway", "cpu", "device", "memory" or "egress".
   std::string_view limit_name;

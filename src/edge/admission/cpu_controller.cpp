@@ -67,10 +67,11 @@ void CpuController::regulate_worker(TimePoint now, const LoadSample& sample, std
   const std::size_t instance_count = pool_.get_reservation_count(worker_index);
   const auto fitting_count = static_cast<std::size_t>(
       std::min(static_cast<double>(instance_count), worker.busy_time.get_instance_count_max()));
-  worker.margin.record_sample(now, worker_sample,
-                              {.instance_count = instance_count,
-                               .capacity = worker.busy_time.get_overload_instance_count_max(),
-                               .excess_count = worker.margin.is_overloaded() ? instance_count - fitting_count : 0});
+  worker.margin.record_sample(
+      now, worker_sample,
+      {.instance_count = instance_count,
+       .capacity = worker.busy_time.get_overload_instance_count_max(worker_overload_slack_ratio),
+       .excess_count = worker.margin.is_overloaded() ? instance_count - fitting_count : 0});
 }
 
 double CpuController::update_worker_capacities() {

@@ -7,8 +7,8 @@
 namespace twinrender {
 namespace {
 
-/// The divisors of ticks_per_second, whose frames are evenly spaced, down to the least rate that a client requests.
-constexpr std::array<std::uint8_t, 8> frame_rates{30, 20, 15, 12, 10, 6, 5, 4};
+/// The divisors of ticks_per_second, whose frames are evenly spaced.
+constexpr std::array<std::uint8_t, 8> frame_rates{30, 20, 15, 12, 10, 6, 5, lowest_frame_rate};
 
 /// Shares frames_per_s among instance_count instances, at two adjacent frame_rates.
 FrameRateLimit distribute_frames(double frames_per_s, std::size_t instance_count) {

@@ -8,6 +8,9 @@ namespace twinrender {
 /// peak capacity.
 inline constexpr double protected_session_ratio = 1.0 / 3;
 
+/// The least rate that a client requests.
+inline constexpr std::uint8_t lowest_frame_rate = 4;
+
 /// The newest instance_count instances render at frame_rate, and all others at the full rate.
 struct FrameRateLimit {
   /// index counts from the newest instance.

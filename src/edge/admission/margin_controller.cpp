@@ -1,5 +1,7 @@
 #include "edge/admission/margin_controller.h"
 
+#include <cmath>
+
 namespace twinrender {
 namespace {
 
@@ -18,10 +20,9 @@ Duration integrate_condition(Duration time, bool has_condition, Duration interva
 
 }  // namespace
 
-// A backlog makes frames costlier and thus outlasts its cause, so frame rates follow the low end of the capacity.
-// Lower rates make frames costlier too, so the number of sessions at the full rate follows the high end.
-MarginController::MarginController()
-    : capacity_(lasting_overload_time / 2), peak_capacity_(lasting_overload_time / 2) {}
+// Frame rates follow the mean capacity, and FrameQueue covers its dips. Lower rates make frames costlier, so the number
+// of sessions at the full rate follows the high end.
+MarginController::MarginController() : peak_capacity_(lasting_overload_time / 2) {}
 
 bool MarginController::has_recent_failure(TimePoint now) const {
   return now - failure_time_ <= quota_period_max;
@@ -45,13 +46,11 @@ void MarginController::record_sample(TimePoint now, const LoadSample& sample, co
                                        sample.interval, lasting_overload_time);
 
   const bool is_limiting = limit_.instance_count > 0;
-  if (!is_limiting) {
-    capacity_.reset();
-  }
-  capacity_.add_sample(now, demand.capacity);
+  const double weight = is_limiting ? to_seconds(sample.interval) / to_seconds(sample.interval + quota_period_max) : 1;
+  instance_share_ = std::lerp(instance_share_.value_or(1 / demand.capacity), 1 / demand.capacity, weight);
   peak_capacity_.add_sample(now, demand.capacity);
   if (is_limiting || (is_late_ && is_overload_lasting())) {
-    limit_ = compute_frame_rate_limit(demand.instance_count, capacity_.get_value(), peak_capacity_.get_value(),
+    limit_ = compute_frame_rate_limit(demand.instance_count, 1 / *instance_share_, peak_capacity_.get_value(),
                                       demand.is_overadmitted);
   }
   evacuation_ratio_ = is_evacuating() && is_late_

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "edge/admission/delivery_failure.h"
 #include "edge/admission/frame_rate_limit.h"
 #include "protocol/windowed_extremum.h"
@@ -25,7 +27,7 @@ class MarginController {
 
   void record_sample(TimePoint now, const LoadSample& sample, const Demand& demand);
   /// Lets the next sample apply a higher capacity at once.
-  void discard_capacity_history() { capacity_.reset(); }
+  void discard_capacity_history() { instance_share_.reset(); }
 
   /// True if the latest sample has a delivery failure, and another recent one has too.
   [[nodiscard]] bool is_late() const { return is_late_; }
@@ -40,7 +42,8 @@ class MarginController {
   [[nodiscard]] double get_evacuation_ratio() const { return evacuation_ratio_; }
 
  private:
-  WindowedMinimum<double> capacity_;
+  /// The moving average of 1 / Demand::capacity.
+  std::optional<double> instance_share_;
   WindowedExtremum<double, std::greater<>> peak_capacity_;
   TimePoint failure_time_ = distant_past;
   bool is_late_ = false;

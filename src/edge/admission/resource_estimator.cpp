@@ -28,7 +28,7 @@ ResourceEstimator::ResourceEstimator(double expected_frame_cost, double supply, 
   peak_tick_cost_.add_sample(measured_time_, 0);
 }
 
-void ResourceEstimator::record_usage(const LoadSample& sample, double amount, double supply) {
+void ResourceEstimator::record_usage(const LoadSample& sample, double amount, double supply, double own_ratio) {
   const Duration interval = sample.interval;
   const WorkTotals& work = sample.work;
   measured_time_ += interval;
@@ -52,10 +52,9 @@ void ResourceEstimator::record_usage(const LoadSample& sample, double amount, do
     averaged_frame_count_ =
         frame_count + averaged_frame_count_ / (1 + to_seconds(interval) / to_seconds(mean_time_constant));
     mean_frame_cost_ = std::lerp(mean_frame_cost_, get_frame_cost(), frame_count / averaged_frame_count_);
-    // Dividing by tick_count keeps the warm-up of many twins from counting as a peak.
-    loaded_tick_cost = load < low_load_share * load_max_
-                           ? 0
-                           : session_amount / static_cast<double>(std::max(work.frame_count, work.tick_count));
+    // The warm-up of many twins and the ticks that an overload skips have a cost too, which is no peak of the frames.
+    const auto tick_count = static_cast<double>(std::max(work.frame_count, work.tick_count + work.missed_tick_count));
+    loaded_tick_cost = own_ratio * load < low_load_share * load_max_ ? 0 : own_ratio * session_amount / tick_count;
   }
   loaded_tick_cost_.add_sample(loaded_tick_cost);
   peak_tick_cost_.add_sample(measured_time_, sample.has_arrival_burst ? 0 : loaded_tick_cost_.get_value());

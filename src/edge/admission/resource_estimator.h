@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <array>
-#include <numeric>
+#include <cmath>
 
 #include "edge/work_totals.h"
 #include "protocol/windowed_extremum.h"
@@ -13,6 +13,11 @@ namespace twinrender {
 /// the cost are neither recorded nor enforced.
 inline constexpr double low_load_share = 0.5;
 
+/// The ratios of the slack of utilization_max that lowered frame rates keep. A worker needs little, since FrameQueue
+/// orders its backlog.
+inline constexpr double worker_overload_slack_ratio = 0.2;
+inline constexpr double shared_overload_slack_ratio = 0.5;
+
 /// Estimates how many instances one resource can serve. Its unit is seconds or bytes, and a load is that unit per
 /// second. See journal/admission.md.
 class ResourceEstimator {
@@ -20,7 +25,8 @@ class ResourceEstimator {
   ResourceEstimator(double expected_frame_cost, double supply, double utilization_max);
 
   /// amount was used during sample, and supply is the load that the resource allows now.
-  void record_usage(const LoadSample& sample, double amount, double supply);
+  /// Peaks of the cost count only own_ratio of amount.
+  void record_usage(const LoadSample& sample, double amount, double supply, double own_ratio = 1);
 
   [[nodiscard]] double get_load() const { return load_.get_value(); }
   [[nodiscard]] double get_spare_load() const { return load_max_ / utilization_max_ - get_load(); }
@@ -37,9 +43,9 @@ class ResourceEstimator {
   [[nodiscard]] double get_peak_cost_instance_count_max() const;
   /// Allows for sessions whose cost is not yet measured. The peak of a recent arrival burst stands for theirs.
   [[nodiscard]] double get_arrival_instance_count_max() const;
-  /// See CapacityEstimate::overload_instance_count_max.
-  [[nodiscard]] double get_overload_instance_count_max() const {
-    return get_instance_count_max() * std::midpoint(1.0, 1 / utilization_max_);
+  /// Returns the instances that fit with slack_ratio of the slack that utilization_max leaves.
+  [[nodiscard]] double get_overload_instance_count_max(double slack_ratio) const {
+    return get_instance_count_max() * std::lerp(1 / utilization_max_, 1.0, slack_ratio);
   }
   /// True if the utilization has exceeded utilization_max in every recent interval.
   [[nodiscard]] bool is_saturated() const { return load_.get_minimum() > load_max_; }
