@@ -32,6 +32,8 @@ class FramePipeline {
   void handle_second_request(TimePoint now, const SecondRequest& request) {
     second_rendering_.handle_request(now, request, *encoder_);
   }
+  /// See SecondRendering::update_lease().
+  [[nodiscard]] bool can_render_again(TimePoint now) { return second_rendering_.update_lease(now); }
   void add_repeated_request(const FrameRequest& request) { schedule_.add_repeated_request(request); }
   /// Has no effect after the renderer's first live scene.
   void handle_pose_history(const PoseHistory& history);

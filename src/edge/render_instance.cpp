@@ -239,8 +239,7 @@ StreamStatus RenderInstance::create_status(TimePoint now) {
                       .phase = pipeline_.get_phase(),
                       .ready_delay_ms = pipeline_.get_ready_delay_ms(),
                       .render_latency_ms = to_saturated_ms((record_->render_latency_ms + work_time_ms_) * 1ms),
-                      .has_second_rendering =
-                          context_.game.get_profile().has_second_rendering && context_.has_room_for_second_renderings,
+                      .has_second_rendering = pipeline_.can_render_again(now),
                       .stored_report_sequence = report_receiver_.take_confirmation(),
                       .received_size = downlink_.get_received_size(),
                       .pause_ms = view.pause_ms,

@@ -173,7 +173,6 @@ std::size_t RenderWorker::run_due_frames(TimePoint now, std::span<const DueFrame
 
 std::size_t RenderWorker::run_second_renderings(TimePoint now, std::size_t count_max, const RenderLimits& limits) {
   context_.second_backoff.update_state(now, instances_.size());
-  context_.has_room_for_second_renderings = context_.count_spare_frames(now) >= 0.5;
   std::deque<RoutingId>& requests = context_.second_requests;
   std::size_t count = 0;
   // A request that waits for a frame buffer returns to the end.

@@ -146,7 +146,6 @@ struct WorkerContext {
   /// Names the instances that have a pending SecondRequest, oldest first.
   std::deque<RoutingId> second_requests;
   QueueingBackoff second_backoff;
-  bool has_room_for_second_renderings = false;  ///< As of the last poll.
   /// The views of all instances, and of those with a lease for second renderings.
   std::uint32_t view_count = 0;
   std::uint32_t second_view_count = 0;
