@@ -120,11 +120,13 @@ void BundleWriter::flush() {
   socket_.flush();
 }
 
-RelayClient::RelayClient(const Address& local_relay, std::vector<Address> references)
+RelayClient::RelayClient(const Address& local_relay, std::vector<Address> references,
+                         IngressStallMeter::CpuStallFinder find_cpu_stall)
     : local_relay_(local_relay),
       socket_(Address{local_relay.ip, 0}, {.has_receive_times = true}),
       relay_port_(local_relay.port + socket_.get_local_address().port % DatagramRelay::thread_count),
-      references_(std::move(references)) {}
+      references_(std::move(references)),
+      stall_meter_(references_, std::move(find_cpu_stall)) {}
 
 void RelayClient::send_datagram(const Address& edge, ByteView datagram, TimePoint delivery_time) {
   writer_.add_datagram({edge.ip, relay_port_}, edge, datagram, delivery_time);

@@ -45,7 +45,8 @@ class RelayClient final : public LinkRelay {
 
   /// local_relay is this host's address, and the first port on which every host's relay listens. references are the
   /// hosts that send heartbeats; see IngressStallMeter.
-  explicit RelayClient(const Address& local_relay, std::vector<Address> references = {});
+  explicit RelayClient(const Address& local_relay, std::vector<Address> references = {},
+                       IngressStallMeter::CpuStallFinder find_cpu_stall = {});
 
   [[nodiscard]] bool is_remote(const Address& edge) const override { return edge.ip != local_relay_.ip; }
   void send_datagram(const Address& edge, ByteView datagram, TimePoint delivery_time) override;
@@ -67,7 +68,7 @@ class RelayClient final : public LinkRelay {
   TimePoint due_time_ = never;
   std::vector<Address> references_;
   TimePoint subscription_time_ = distant_past;
-  IngressStallMeter stall_meter_{references_};
+  IngressStallMeter stall_meter_;
 };
 
 /// A host's side: exchanges bundles with the other hosts' load generators and datagrams with its own edges. It forwards

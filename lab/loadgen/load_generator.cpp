@@ -196,6 +196,7 @@ std::uint64_t run_load_generator(const Scenario& scenario, const Game& game, con
       .overlap_recorder = settings.picture_path.empty() ? nullptr : &overlap_recorder,
       .local_relay = settings.local_relay,
       .reference_relays = settings.reference_relays,
+      .stall_probe = settings.reference_relays.empty() ? nullptr : std::make_shared<CpuStallProbe>(),
       .capture_directory = settings.capture_directory,
       .captured_player_index = settings.player_indexes.empty() ? 0 : settings.player_indexes.front()};
 

@@ -28,7 +28,9 @@ PlayerWorker::PlayerWorker(const PlayerWorkerSettings& settings, std::vector<std
     : settings_(settings),
       context_(settings.scenario, settings.game, settings.sites, history),
       player_indexes_(std::move(player_indexes)),
-      relay_(settings.local_relay ? std::make_unique<RelayClient>(*settings.local_relay, settings.reference_relays)
+      relay_(settings.local_relay ? std::make_unique<RelayClient>(
+                                        *settings.local_relay, settings.reference_relays,
+                                        std::bind_front(&CpuStallProbe::find_longest_stall, settings.stall_probe))
                                   : nullptr),
       event_timers_(player_indexes_.size(), Clock::now()),
       uplink_timers_(player_indexes_.size(), Clock::now()),
@@ -58,9 +60,6 @@ TimePoint PlayerWorker::run_pass() {
   if (should_stop_) {
     remove_players(poll_time);
   }
-  if (relay_ && poll_time - usual_send_lag_max > pass_time_) {
-    relay_->get_stall_meter().record_cpu_stall(poll_time);
-  }
   create_players(poll_time);
   receive_datagrams();
   const TimePoint ingress_time = update_ingress_time(poll_time);
@@ -85,9 +84,7 @@ TimePoint PlayerWorker::run_pass() {
   progress_.counters = context_.counters;
   progress_.shed_player_count = shed_count_;
   progress_.lag_max = std::max(progress_.lag_max, std::exchange(lag_max_, {}));
-  const TimePoint due_time = (step_time < ingress_time ? step_time : poll_time) + poll_interval;
-  pass_time_ = std::max(due_time, Clock::now());
-  return is_last_pass ? never : due_time;
+  return is_last_pass ? never : (step_time < ingress_time ? step_time : poll_time) + poll_interval;
 }
 
 TimePoint PlayerWorker::update_ingress_time(TimePoint poll_time) {
@@ -95,7 +92,7 @@ TimePoint PlayerWorker::update_ingress_time(TimePoint poll_time) {
     return poll_time;
   }
   IngressStallMeter& meter = relay_->get_stall_meter();
-  if (const std::optional<IngressStallMeter::Stall> stall = meter.take_ended_stall()) {
+  if (const std::optional<HostStall> stall = meter.take_ended_stall()) {
     // Whatever has stopped the inbound path has probably stopped the outbound one too.
     record_send_stall(stall->start_time, stall->end_time);
   }

@@ -28,6 +28,7 @@ struct PlayerWorkerSettings {
   /// See LoadGeneratorSettings.
   std::optional<Address> local_relay;
   std::vector<Address> reference_relays;
+  std::shared_ptr<const CpuStallProbe> stall_probe;  ///< Null without reference_relays.
   std::filesystem::path capture_directory;
   std::size_t captured_player_index = 0;
 };
@@ -92,7 +93,6 @@ class PlayerWorker {
   TimerWheel event_timers_;
   TimerWheel uplink_timers_;
   TimePoint tap_time_min_ = distant_past;  ///< See SimulatedPlayer::postpone_taps().
-  TimePoint pass_time_ = never;            ///< When the current pass was due.
   /// The start of the first pass whose datagrams have not been flushed.
   TimePoint unflushed_time_ = never;
   std::vector<std::uint32_t> due_slot_indexes_;

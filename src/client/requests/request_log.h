@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 
@@ -19,11 +20,21 @@ struct SentRequest {
 /// Holds the requests of the last second, by tick.
 class RequestLog {
  public:
-  void add_request(const SentRequest& entry) { entries_[entry.request.tick % entries_.size()] = entry; }
+  void add_request(const SentRequest& entry) {
+    // One update adds its ticks in descending order.
+    newest_tick_ = entry.send_time > send_time_ ? entry.request.tick : std::max(newest_tick_, entry.request.tick);
+    send_time_ = entry.send_time;
+    entries_[entry.request.tick % entries_.size()] = entry;
+  }
   /// See Client::record_send_delay().
   void record_send_delay(TimePoint send_time, Duration delay) {
-    for (SentRequest& entry : entries_) {
-      if (entry.send_time - entry.send_delay == send_time) {
+    for (TickCount age = 0; age < std::min<TickCount>(entries_.size(), newest_tick_.get_value()); ++age) {
+      SentRequest& entry = entries_[(newest_tick_ - age) % entries_.size()];
+      const TimePoint call_time = entry.send_time - entry.send_delay;
+      if (call_time < send_time && entry.request.tick == newest_tick_ - age) {
+        return;
+      }
+      if (call_time == send_time) {
         entry.send_time = send_time + delay;
         entry.send_delay = delay;
       }
@@ -36,6 +47,8 @@ class RequestLog {
   }
 
  private:
+  Tick newest_tick_ = 0;                ///< Of the requests at send_time_.
+  TimePoint send_time_ = distant_past;  ///< Of the latest request.
   std::array<SentRequest, ticks_per_second> entries_{};
 };
 
