@@ -105,6 +105,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [Running inputs before their entry commits](early-speculation.md)
 - [The logic tier with expensive rules on separate machines](logic-tier-on-machines.md)
 - [Bounding entries by apply time](apply-time-limit.md)
+- [One budget per entry](entry-budget.md)
 - [The index of nearest entities](nearest-index.md)
 - [Large worlds](large-worlds.md)
 - [The nearby part of the directory](nearby-directory.md)

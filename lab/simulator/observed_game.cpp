@@ -1,5 +1,7 @@
 #include "simulator/observed_game.h"
 
+#include "logic/apply/speculative_world.h"
+
 namespace twinrender {
 
 /// One version of the rules, and through previous_rules_ all earlier ones.
@@ -17,6 +19,11 @@ class ObservedGame::ObservedRules final : public GameLogic {
   }
 
   void apply_input(World& world, api::SessionId session_id, ByteView payload) const override {
+    // A simulated node has no apply threads, so this is a leader's sample, whose changes are discarded.
+    if (dynamic_cast<const SpeculativeWorld*>(&world) != nullptr) {
+      rules_.apply_input(world, session_id, payload);
+      return;
+    }
     game_.ledger_.record_input(game_.writer_id_, world.get_tick(), session_id, payload);
     rules_.apply_input(world, session_id, payload);
     if (game_.should_diverge_ && !game_.has_diverged_) {

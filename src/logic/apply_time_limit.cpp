@@ -26,6 +26,10 @@ constexpr Duration base_delay_increase = 20us;
 
 }  // namespace
 
+std::size_t count_inputs(Duration time, std::optional<Duration> input_time) {
+  return input_time ? std::max<std::size_t>(time / std::max(*input_time, 1ns), 1) : unmeasured_input_count_max;
+}
+
 void ApplyTimeLimit::add_sample(const SealSample& sample) {
   input_time_ = sample.input_time;
   const Duration delay = std::max(sample.get_member_delay(), sample.confirmation_delay);
@@ -45,12 +49,8 @@ void ApplyTimeLimit::add_sample(const SealSample& sample) {
   other_tick_ratio_ += (other_tick_ratio - other_tick_ratio_) / other_ratio_tick_count;
 }
 
-std::size_t ApplyTimeLimit::get_input_count_max() const {
-  if (!input_time_) {
-    return unmeasured_input_count_max;
-  }
-  return std::max<std::size_t>(
-      static_cast<std::size_t>(tick_ratio_ * (1 - other_tick_ratio_) * tick_period / std::max(*input_time_, 1ns)), 1);
+Duration ApplyTimeLimit::get_time_limit() const {
+  return std::chrono::duration_cast<Duration>(tick_ratio_ * (1 - other_tick_ratio_) * tick_period);
 }
 
 }  // namespace twinrender

@@ -8,18 +8,20 @@ namespace twinrender {
 
 struct SealSample;
 
-/// An entry may have this many inputs before any have been measured. They take less than the election timeout unless
-/// each needs 400 us.
+/// An entry may have this many inputs before any have been measured.
 inline constexpr std::size_t unmeasured_input_count_max = 256;
 
-/// Bounds the inputs of an entry by the time that they take to apply, so that ticks continue however expensive the
-/// rules are. The time is at most 80% of what timers and other commands leave of a tick, or 95% while the rules run on
-/// other threads. It falls while the leader's other work or slower members need more.
+/// Returns how many inputs take time, and at least 1.
+[[nodiscard]] std::size_t count_inputs(Duration time, std::optional<Duration> input_time);
+
+/// Bounds the time for which an entry's commands run the rules, so that ticks continue however expensive those are.
+/// It is at most 80% of what timers and other work leave of a tick, or 95% while inputs run on other threads. It falls
+/// while the leader's other work or slower members need more.
 class ApplyTimeLimit {
  public:
   void add_sample(const SealSample& sample);
-  /// At least 1.
-  [[nodiscard]] std::size_t get_input_count_max() const;
+  [[nodiscard]] Duration get_time_limit() const;
+  [[nodiscard]] std::size_t get_input_count_max() const { return count_inputs(get_time_limit(), input_time_); }
 
  private:
   static constexpr double tick_ratio_max = 0.8;

@@ -17,9 +17,9 @@ struct SealSample {
   bool are_inputs_held = false;      ///< The next entry takes no inputs, so it says nothing about the capacity.
   std::size_t queued_input_count = 0;
   std::size_t queued_input_size = 0;
-  std::optional<Duration> input_time = Duration{};  ///< See InputApplier::get_input_time().
-  Duration other_apply_time{};                      ///< Of the last applied entry, without its inputs.
-  bool are_inputs_early = false;                    ///< See InputApplier::was_entry_early().
+  std::optional<Duration> input_time = Duration{};  ///< See InputSampler::estimate_input_time().
+  Duration other_apply_time{};    ///< Of the last applied entry, without the commands that it budgets.
+  bool are_inputs_early = false;  ///< See InputApplier::was_entry_early().
   Duration confirmation_delay{};  ///< By how much a quorum of the voters trails the leader in applying entries.
 
   /// Returns for how many ticks a delay must last before it counts as an overload. That is
@@ -30,7 +30,7 @@ struct SealSample {
 };
 
 /// Keeps a leader's load within what its thread, its links, a majority and most feed nodes can process. One loop fits
-/// the entry size limit to their delays, and ApplyTimeLimit bounds an entry's inputs by their cost. A third makes the
+/// the entry size limit to their delays, and ApplyTimeLimit bounds the time of an entry's commands. A third makes the
 /// edges defer inputs until the offered ones fit both limits.
 ///
 /// Entries above twice their mean size drain a backlog. That surplus is further limited to what the slowest feed node
@@ -42,6 +42,7 @@ class LoadController {
 
   void add_sample(const SealSample& sample);
   [[nodiscard]] LoadLimits get_limits() const;
+  [[nodiscard]] Duration get_time_limit() const { return time_limit_.get_time_limit(); }
   [[nodiscard]] std::size_t get_input_count_max() const { return time_limit_.get_input_count_max(); }
 
  private:

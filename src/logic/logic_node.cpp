@@ -83,7 +83,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     const Duration apply_time = settings_.read_processing_clock() - start_time + std::exchange(preparation_time_, {}) +
                                 (inputs.early_time - previous_inputs.early_time);
     total_apply_time_ += apply_time;
-    other_apply_time_ = apply_time - (inputs.total_time - previous_inputs.total_time);
+    other_apply_time_ =
+        apply_time - (inputs.total_time - previous_inputs.total_time) - state_.get_call_meters().get_entry_time();
     if (events == nullptr) {
       return;
     }
@@ -319,7 +320,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
       }
     } else if (is_same_cluster && leader_id == settings_.consensus.node_id) {
       // Any other node drops them: forwarding them again could form a loop.
-      accept_commands(message->body);
+      accept_commands(message->body, std::nullopt, message->report.applied_state.tick);
     }
     if (is_same_cluster) {
       repeat_peer_trial(message->report.migration_trial);
@@ -367,8 +368,10 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     }
   }
 
-  /// edge_boot_id is absent for the commands of a peer or an operator.
-  void accept_commands(ByteView commands, std::optional<BootId> edge_boot_id = std::nullopt) {
+  /// edge_boot_id is absent for the commands of a peer or an operator, and peer_tick for those of this node.
+  void accept_commands(ByteView commands, std::optional<BootId> edge_boot_id = std::nullopt,
+                       std::optional<Tick> peer_tick = std::nullopt) {
+    const Tick sender_tick = peer_tick.value_or(state_.get_tick());
     const auto scope = measure_stage(sequencer_ ? Stage::sequencing : Stage::intake);
     const auto prefetch = [&](std::span<const SessionId> session_ids) {
       if (sequencer_) {
@@ -378,12 +381,16 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     const auto accept_command = [&](const Command& command, ByteView encoding) {
       if (!is_valid_command(command) || (edge_boot_id && !is_permitted_for_edge(command, *edge_boot_id))) {
         ++statistics_.malformed_message_count;
-      } else if (!(sequencer_ ? sequencer_->add_command(command, encoding) : try_queue_command(command, encoding))) {
+      } else if (!(sequencer_ ? sequencer_->add_command(command, encoding, sender_tick)
+                              : try_queue_command(command, encoding))) {
         ++statistics_.dropped_command_count;
       }
     };
     // A command that this build lacks cannot have been activated.
     statistics_.malformed_message_count += visit_commands(commands, prefetch, accept_command, true) ? 0 : 1;
+    if (sequencer_) {
+      sequencer_->sample_inputs();
+    }
   }
 
   bool try_queue_command(const Command& command, ByteView encoding) {
@@ -453,6 +460,9 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     confirm_states();
     const bool is_serving = status.is_caught_up && !replica_.get_halt() && !replica_.is_disputed();
     feed_.set_enabled(now_, is_serving);
+    if (std::exchange(backend_term_, status.term) != status.term) {
+      backends_.resubmit_operations();
+    }
     if (const Bytes commands = backends_.serve_requests(now_, is_serving, confirmation_.get_confirmed_state().tick,
                                                         confirmation_.get_rejected_tick());
         !commands.empty()) {
@@ -514,13 +524,13 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
          .are_inputs_held = sequencer_->are_inputs_held(last_sealed_tick_),
          .queued_input_count = sequencer_->get_queued_input_count(),
          .queued_input_size = sequencer_->get_queued_input_size(),
-         .input_time = state_.get_input_applier().get_input_time(),
+         .input_time = sequencer_->estimate_input_time(),
          .other_apply_time = other_apply_time_,
          .are_inputs_early = state_.get_input_applier().was_entry_early(),
          .confirmation_delay = get_tick_duration(static_cast<std::int64_t>(
              state_.get_tick() - std::min(state_.get_tick(), confirmation_.get_confirmed_state().tick)))});
     sequencer_->set_limits(load_controller_->get_limits());
-    sequencer_->set_input_count_max(load_controller_->get_input_count_max());
+    sequencer_->set_time_limit(load_controller_->get_time_limit());
     if (sequencer_->get_in_flight_entry_count() >= in_flight_entry_count_max) {
       return;
     }
@@ -671,7 +681,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   TimePoint feed_start_time_;
   BackendServer backends_{state_,
                           extend_hash(extend_hash(0, settings_.consensus.node_id), settings_.consensus.random_seed)};
-  EdgePositions edge_positions_;  ///< Only while consensus_ needs them.
+  std::uint64_t backend_term_ = 0;  ///< In which backends_ has submitted its operations.
+  EdgePositions edge_positions_;    ///< Only while consensus_ needs them.
   LostCommitDetector lost_commits_{settings_.consensus};
   CatchUpPacer pacer_;
   LogicStatistics statistics_;

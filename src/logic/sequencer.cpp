@@ -3,7 +3,9 @@
 #include <hwy/contrib/sort/vqsort.h>
 
 #include "logic/apply_time_limit.h"
+#include "logic/backend/backend_server.h"
 #include "logic/indexed_inputs.h"
+#include "protocol/overloaded.h"
 
 namespace twinrender {
 namespace {
@@ -12,12 +14,15 @@ namespace {
 constexpr std::size_t queued_entry_count_max = 8;
 /// A few slow inputs do not make the queue drop the next ones.
 constexpr std::size_t queue_count_limit_min = 4096;
-/// The measured time per input may be outdated, and one slow entry then collects a far larger one. So an entry has at
-/// most this multiple of the inputs of a measured one.
-constexpr std::size_t input_count_growth_max = 4;
+/// The time of a small entry does not predict that of a large one, which may span several time slices of a shared core.
+/// So inputs take at most this long, or twice as long as those of a measured entry.
+constexpr Duration unmeasured_input_time_max = 2ms;
 constexpr std::size_t prefetch_distance = 12;
-/// However many other commands an entry has, inputs get its size limit divided by this.
-constexpr std::size_t input_share_divisor = 4;
+/// However many other commands an entry has, the queues get its size limit divided by this.
+constexpr std::size_t queue_share_divisor = 4;
+/// A join or a backend command that has waited this long is dropped.
+constexpr TickCount queue_timeout_tick_count = backend_request_timeout / tick_period;
+constexpr Duration base_commit_delay_increase = 20us;
 
 /// Returns the session whose instances command starts or ends.
 std::optional<SessionId> find_changed_session(const Command& command) {
@@ -33,7 +38,24 @@ std::optional<SessionId> find_changed_session(const Command& command) {
 
 }  // namespace
 
-bool Sequencer::add_command(const Command& command, ByteView encoding) {
+std::optional<Sequencer::CommandKey> Sequencer::find_key(const Command& command) {
+  const std::uint64_t type = command.index();
+  using Result = std::optional<CommandKey>;
+  return std::visit(
+      Overloaded{[&](const AttachCommand& attach) {
+                   return Result(CommandKey{type, attach.session_id, attach.incarnation_id, attach.epoch.get_value(),
+                                            attach.boot_id});
+                 },
+                 [&](const CloseCommand& close) {
+                   return Result(CommandKey{type, close.session_id, close.incarnation_id, close.epoch.get_value()});
+                 },
+                 [&](const FinishCloseCommand& close) { return Result(CommandKey{type, close.session_id}); },
+                 [&](const BackendCommand& request) { return Result(CommandKey{type, request.request_id}); },
+                 [](const auto&) { return Result(); }},
+      command);
+}
+
+bool Sequencer::add_command(const Command& command, ByteView encoding, Tick sender_tick) {
   if (const auto* input = std::get_if<InputCommand>(&command)) {
     return add_input(*input, encoding);
   }
@@ -44,11 +66,69 @@ bool Sequencer::add_command(const Command& command, ByteView encoding) {
   if (const auto* close = std::get_if<CloseCommand>(&command); close != nullptr && is_input_missing(*close)) {
     return true;
   }
-  if (std::holds_alternative<BackendCommand>(command)) {
-    return backend_queue_.add_command(command, format_version_);
+  const std::optional<CommandKey> key = find_key(command);
+  if (key && is_repeat(command, *key, sender_tick)) {
+    return true;
   }
-  const bool is_full =
-      other_records_.size() >= limits_.entry_size || get_queued_size() + encoding.size() > entry_size_max;
+  if (!try_queue_command(command, encoding.size())) {
+    return false;
+  }
+  if (key) {
+    pending_keys_.insert(*key);
+  }
+  return true;
+}
+
+bool Sequencer::is_repeat(const Command& command, const CommandKey& key, Tick sender_tick) const {
+  if (const auto* attach = std::get_if<AttachCommand>(&command)) {
+    if (const Session* session = state_.get_sessions().find(attach->session_id);
+        session != nullptr && session->incarnation_id == attach->incarnation_id &&
+        session->has_instance({attach->epoch, attach->boot_id})) {
+      return true;
+    }
+  }
+  // A node that repeats a request although it has passed that tick has missed or rejected the result.
+  const auto applied = applied_ticks_.find(key);
+  return pending_keys_.contains(key) || (applied != applied_ticks_.end() && sender_tick < applied->second);
+}
+
+QueuedCommand Sequencer::describe_command(const Command& command, std::size_t size) const {
+  const CallMeters& meters = state_.get_call_meters();
+  QueuedCommand queued{.command = command, .size = size, .call_count = 1, .session_id = find_changed_session(command)};
+  std::visit(Overloaded{[&](const AttachCommand& attach) {
+                          if (attach.join_payload) {
+                            queued.meter = &meters.joins;
+                            queued.expiry_tick = sealed_tick_ + queue_timeout_tick_count;
+                          }
+                        },
+                        [&](const CloseCommand& close) {
+                          const InputRecord* record = inputs_.find(close.session_id);
+                          queued.meter = &meters.closes;
+                          queued.input_number = record != nullptr ? record->input_number : 0;
+                        },
+                        [&](const FinishCloseCommand&) { queued.meter = &meters.closes; },
+                        [&](const BackendCommand& request) {
+                          const auto* batch = std::get_if<CommandBatch>(&request.operation);
+                          queued.meter = &meters.backend_commands;
+                          queued.call_count = batch != nullptr ? batch->payloads.size() : 0;
+                          queued.expiry_tick = sealed_tick_ + queue_timeout_tick_count;
+                        },
+                        [](const auto&) {}},
+             command);
+  return queued;
+}
+
+bool Sequencer::try_queue_command(const Command& command, std::size_t size) {
+  QueuedCommand queued = describe_command(command, size);
+  if (std::holds_alternative<BackendCommand>(command)) {
+    return backend_queue_.try_add_command(std::move(queued));
+  }
+  // A close needs a live instance, which a later attach or detach would end.
+  if (queued.meter != nullptr || (queued.session_id && session_queue_.has_session(*queued.session_id))) {
+    return session_queue_.try_add_command(std::move(queued));
+  }
+  const bool is_full = other_records_.size() >= limits_.entry_size ||
+                       input_records_.size() + other_records_.size() + size > entry_size_max;
   // A restore's own command has no epoch, and no client of this cluster has seen its tick.
   if (const auto* advance = std::get_if<AdvanceClockCommand>(&command);
       advance != nullptr && advance->clock_epoch != 0 && advance->tick > held_tick_) {
@@ -60,19 +140,24 @@ bool Sequencer::add_command(const Command& command, ByteView encoding) {
   if (is_full) {
     return false;
   }
-  if (!try_defer_command(command, encoding.size())) {
-    append_command(command);
-    restore_part_size_ += std::holds_alternative<RestorePartCommand>(command) ? encoding.size() : 0;
-  }
+  append_command(command);
+  restore_part_size_ += std::holds_alternative<RestorePartCommand>(command) ? size : 0;
   return true;
 }
 
 void Sequencer::append_command(const Command& command) {
-  if (const auto* attach = std::get_if<AttachCommand>(&command); attach == nullptr || try_record_attach(*attach)) {
-    // The received encoding may hold fields that only some members would apply.
-    append_tagged_message(other_records_, command, format_version_);
-    session_changes_.add_command(command);
+  // The received encoding may hold fields that only some members would apply.
+  append_tagged_message(other_records_, command, format_version_);
+  session_changes_.add_command(command);
+  if (const std::optional<CommandKey> key = find_key(command)) {
+    other_keys_.push_back(*key);
   }
+}
+
+std::size_t Sequencer::get_queued_size() const {
+  // The size limit settles at twice the queued size.
+  return input_records_.size() + other_records_.size() +
+         std::min(session_queue_.get_size() + backend_queue_.get_size(), batch_payload_size_max / 2);
 }
 
 bool Sequencer::is_pending(const InputRecord* record, IncarnationNumber incarnation_number) const {
@@ -88,33 +173,6 @@ bool Sequencer::is_input_missing(const CloseCommand& close) const {
   const InputRecord* record = inputs_.find(session->id);
   return close.last_sequence >
          (is_pending(record, session->incarnation_number) ? record->sequence : session->inputs.input_sequence);
-}
-
-bool Sequencer::try_defer_command(const Command& command, std::size_t size) {
-  const std::optional<SessionId> session_id = find_changed_session(command);
-  if (!session_id) {
-    return false;
-  }
-  const InputRecord* record = std::holds_alternative<CloseCommand>(command) ? inputs_.find(*session_id) : nullptr;
-  const std::uint64_t input_number = record != nullptr ? record->input_number : 0;
-  // A close needs a live instance, which a later attach or detach would end.
-  if (input_number <= dequeued_input_count_ && !deferred_commands_.contains(*session_id)) {
-    return false;
-  }
-  deferred_commands_[*session_id].push_back({command, input_number, size});
-  deferred_size_ += size;
-  return true;
-}
-
-void Sequencer::release_deferred_commands() {
-  for (auto session = deferred_commands_.begin(); session != deferred_commands_.end();) {
-    std::deque<DeferredCommand>& commands = session->second;
-    for (; !commands.empty() && commands.front().input_number <= dequeued_input_count_; commands.pop_front()) {
-      append_command(commands.front().command);
-      deferred_size_ -= commands.front().size;
-    }
-    session = commands.empty() ? deferred_commands_.erase(session) : std::next(session);
-  }
 }
 
 bool Sequencer::add_input(const InputCommand& command, ByteView encoding) {
@@ -133,7 +191,7 @@ bool Sequencer::add_input(const InputCommand& command, ByteView encoding) {
   const std::size_t queue_size_max = std::min(queued_entry_count_max * limits_.entry_size, entry_input_size_max);
   const std::size_t queue_count_max = std::max(queued_entry_count_max * input_count_max_, queue_count_limit_min);
   const std::size_t divisor = has_queued_input ? 2 : 1;
-  if (get_queued_size() + encoding.size() > queue_size_max / divisor ||
+  if (input_records_.size() + other_records_.size() + encoding.size() > queue_size_max / divisor ||
       queued_inputs_.size() >= queue_count_max / divisor) {
     return false;
   }
@@ -153,43 +211,100 @@ bool Sequencer::add_input(const InputCommand& command, ByteView encoding) {
   return true;
 }
 
-bool Sequencer::try_record_attach(const AttachCommand& command) {
-  const Session* session = state_.get_sessions().find(command.session_id);
-  const AttachKey key{command.session_id, command.incarnation_id, command.epoch, command.boot_id};
-  if ((session != nullptr && session->incarnation_id == command.incarnation_id &&
-       session->has_instance({command.epoch, command.boot_id})) ||
-      !attaches_.insert(key).second) {
-    return false;
-  }
-  queued_attaches_.push_back(key);
-  return true;
+void Sequencer::set_time_limit(Duration time_limit) {
+  time_limit_ = time_limit;
+  input_count_max_ = count_inputs(time_limit, estimate_input_time());
 }
 
-void Sequencer::set_input_count_max(std::size_t count) {
-  input_count_max_ = count;
-  const std::size_t measured_count = state_.get_input_applier().get_measured_input_count();
-  entry_input_count_max_ =
-      std::min(count, std::max(unmeasured_input_count_max, input_count_growth_max * measured_count));
+void Sequencer::sample_inputs() {
+  const std::size_t input_count = std::min(queued_inputs_.size(), input_count_max_);
+  for (std::optional<std::uint64_t> number;
+       (number = sampler_.find_next_number()) && *number <= dequeued_input_count_ + input_count;) {
+    for (; dequeued_input_count_ + sample_index_ < *number; ++sample_index_) {
+      sample_offset_ += queued_inputs_[sample_index_].size;
+    }
+    const QueuedInput& input = queued_inputs_[sample_index_ - 1];
+    sampler_.sample_input(*number,
+                          {input.session_id, ByteView(input_records_).first(sample_offset_).last(input.payload_size)});
+  }
+}
+
+std::size_t Sequencer::compute_input_count_max(Duration time) const {
+  const std::optional<Duration> input_time = estimate_input_time();
+  const std::size_t growth_count_max = std::max(count_inputs(unmeasured_input_time_max, input_time),
+                                                2 * state_.get_input_applier().get_measured_input_count());
+  const std::size_t count = std::min({count_inputs(time, input_time), growth_count_max, input_count_max_});
+  const std::optional<std::uint64_t> last_number = sampler_.find_last_number();
+  return last_number ? std::min(count, *last_number - dequeued_input_count_) : count;
+}
+
+std::size_t Sequencer::compute_late_backend_size(TimePoint now) {
+  const Duration delay = get_commit_delay(now);
+  base_commit_delay_ = std::min(delay, base_commit_delay_ + base_commit_delay_increase);
+  std::size_t size = 0;
+  for (const EntryRecord& entry : sealed_entries_) {
+    size += entry.backend_size;
+  }
+  return delay > base_commit_delay_ + tick_period / 2 ? size : 0;
+}
+
+std::vector<Sequencer::QueuedInput> Sequencer::dequeue_commands(TimePoint now, TickCount tick_count,
+                                                                EntryRecord& entry) {
+  erase_keys(session_queue_.take_expired_commands(entry.tick));
+  erase_keys(backend_queue_.take_expired_commands(entry.tick));
+  const std::size_t size_limit = limits_.entry_size;
+  const std::size_t other_size =
+      other_records_.size() - std::min(std::exchange(restore_part_size_, 0), other_records_.size());
+  EntryBudget budget(
+      {std::max(size_limit - std::min(size_limit, other_size), size_limit / queue_share_divisor), time_limit_});
+  // The size limit has a minimum, which a narrow link may not carry. Inputs rarely fill it, whereas batches do.
+  const bool is_backend_waiting = compute_late_backend_size(now) >= budget.get_share().size;
+  const EntryCost backend_demand =
+      is_backend_waiting ? EntryCost{} : backend_queue_.compute_demand(budget.get_share(), 0);
+  const EntryCost session_demand = session_queue_.compute_demand(budget.get_share(), dequeued_input_count_);
+
+  sample_inputs();
+  const EntryCost input_allowance = budget.get_allowance(session_demand + backend_demand);
+  // The entry that its samples have filled must be measured before the next inputs follow it.
+  const bool are_inputs_waiting =
+      are_inputs_held(entry.tick) || std::ranges::any_of(sealed_entries_, &EntryRecord::is_filled_by_samples);
+  const std::optional<std::uint64_t> last_sampled_number = sampler_.find_last_number();
+  std::vector<QueuedInput> inputs =
+      dequeue_inputs(are_inputs_waiting ? 0 : std::max<std::size_t>(input_allowance.size, 1),
+                     compute_input_count_max(input_allowance.time), entry);
+  // Inputs that are known to be costly reach that sample in small entries.
+  entry.is_filled_by_samples = last_sampled_number == dequeued_input_count_ &&
+                               inputs.size() < count_inputs(input_allowance.time, estimate_input_time());
+  EntryCost input_cost{.time = estimate_input_time().value_or(0ns) * std::ssize(inputs)};
+  for (const QueuedInput& input : inputs) {
+    input_cost.size += input.size;
+  }
+  budget.add_cost(input_cost.limit_to(input_allowance));
+
+  std::vector<Command> commands;
+  budget.add_cost(
+      session_queue_.take_commands(budget.get_allowance(backend_demand), tick_count, dequeued_input_count_, commands));
+  const std::size_t backend_size = backend_queue_.get_size();
+  is_backend_waiting ? backend_queue_.pay_debt(budget.get_allowance(), tick_count)
+                     : backend_queue_.take_commands(budget.get_allowance(), tick_count, 0, commands);
+  entry.backend_size = backend_size - backend_queue_.get_size();
+  for (const Command& command : commands) {
+    append_command(command);
+  }
+  return inputs;
 }
 
 Bytes Sequencer::seal_entry(TimePoint now, TickEntry header) {
   EntryRecord& entry = sealed_entries_.emplace_back(EntryRecord{.tick = header.tick, .seal_time = now});
-  const std::size_t size_limit = limits_.entry_size;
-  const std::size_t restore_part_size = std::exchange(restore_part_size_, 0);
-  const std::size_t remaining_size =
-      size_limit - std::min(size_limit, other_records_.size() - std::min(restore_part_size, other_records_.size()));
-  const std::vector<QueuedInput> inputs =
-      dequeue_inputs(are_inputs_held(header.tick) ? 0 : std::max(remaining_size, size_limit / input_share_divisor),
-                     entry_input_count_max_, entry);
-  release_deferred_commands();
-  entry.attaches = std::exchange(queued_attaches_, {});
+  const TickCount tick_count = header.tick - std::min(std::exchange(sealed_tick_, header.tick), header.tick - 1);
+  const std::vector<QueuedInput> inputs = dequeue_commands(now, tick_count, entry);
+  entry.keys = std::exchange(other_keys_, {});
   // The inputs come first, so that a close does not precede its session's last input.
   Bytes commands;
   Bytes indexed_inputs;
   encode_inputs(inputs, entry, commands, indexed_inputs);
   commands.insert(commands.end(), other_records_.begin(), other_records_.end());
   other_records_.clear();
-  backend_queue_.take_commands(commands);
   if (std::exchange(is_holding_report_lost_, false) && header.tick <= holding_report_.tick) {
     append_tagged_message(commands, Command(holding_report_), format_version_);
   }
@@ -210,6 +325,8 @@ std::vector<Sequencer::QueuedInput> Sequencer::dequeue_inputs(std::size_t size_l
     entry.input_session_ids.push_back(inputs.back().session_id);
   }
   entry.last_input_number = dequeued_input_count_ += inputs.size();
+  sampler_.remove_samples(dequeued_input_count_);
+  sample_index_ = sample_offset_ = 0;
   return inputs;
 }
 
@@ -258,14 +375,15 @@ void Sequencer::discard_last_entry() {
   // A queued input may follow a discarded one of its session.
   std::ignore = dequeue_inputs(input_records_.size(), queued_inputs_.size(), sealed_entries_.back());
   input_records_.clear();
-  deferred_commands_.clear();
-  deferred_size_ = 0;
+  erase_keys(session_queue_.take_expired_commands(std::numeric_limits<std::uint64_t>::max()));
   is_holding_report_lost_ = true;
   session_changes_.discard_last_entry();
   // Repeats of the inputs that remain in flight are accepted again, and only a whole sequence identifies them.
   session_changes_.invalidate_all_sessions();
   erase_inputs(sealed_entries_.back().input_session_ids, sealed_entries_.back().last_input_number);
-  erase_attaches(sealed_entries_.back());
+  for (const CommandKey& key : sealed_entries_.back().keys) {
+    pending_keys_.erase(key);
+  }
   sealed_entries_.pop_back();
 }
 
@@ -278,7 +396,7 @@ std::optional<TimePoint> Sequencer::retire_entry(Tick tick) {
     retired_input_count_ = entry.last_input_number;
     retired_session_ids_.insert(retired_session_ids_.end(), entry.input_session_ids.begin(),
                                 entry.input_session_ids.end());
-    erase_attaches(entry);
+    retire_keys(entry);
     session_changes_.retire_entry();
   }
   return seal_time;
@@ -299,9 +417,25 @@ void Sequencer::erase_inputs(std::span<const SessionId> session_ids, std::uint64
   }
 }
 
-void Sequencer::erase_attaches(const EntryRecord& entry) {
-  for (const AttachKey& key : entry.attaches) {
-    attaches_.erase(key);
+void Sequencer::erase_keys(std::span<const Command> commands) {
+  for (const Command& command : commands) {
+    if (const std::optional<CommandKey> key = find_key(command)) {
+      pending_keys_.erase(*key);
+    }
+  }
+}
+
+void Sequencer::retire_keys(const EntryRecord& entry) {
+  static const std::uint64_t backend_type = Command(BackendCommand{}).index();
+  for (const CommandKey& key : entry.keys) {
+    pending_keys_.erase(key);
+    if (key.front() == backend_type && applied_ticks_.emplace(key, entry.tick).second) {
+      applied_keys_.push_back(key);
+    }
+  }
+  for (; !applied_keys_.empty() && applied_ticks_[applied_keys_.front()] + queue_timeout_tick_count < entry.tick;
+       applied_keys_.pop_front()) {
+    applied_ticks_.erase(applied_keys_.front());
   }
 }
 

@@ -146,8 +146,8 @@ TEST_F(BackendServerTest, lagging_node_returns_no_acknowledged_event_without_a_c
 
 TEST_F(BackendServerTest, full_queue_fails_neither_a_read_nor_the_check_for_a_quorum) {
   const CommandBatch batch{"test", 1, std::vector(16, Bytes(4000))};
-  for (int count = 0; !*start_request<BackendResult>(0, OperationRequest{batch}); ++count) {
-    ASSERT_LT(count, 100);
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_FALSE(*start_request<BackendResult>(0, OperationRequest{batch}));
   }
   const auto check = start_request<EventPage>(0, EventRequest{{.event_count_max = 0}});
   EXPECT_EQ(check->value().error, BackendError::none);

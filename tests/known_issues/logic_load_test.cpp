@@ -25,9 +25,14 @@ class CallbackGame : public MarkerGame {
     input_callback(world);
   }
   void handle_timer(World& world, EntityId id) const override { timer_callback(world, id); }
-  void apply_backend_command(World& /*world*/, std::string_view /*producer*/, ByteView /*payload*/) const override {}
+  void close_session(World& /*world*/, api::SessionId /*session_id*/) const override { close_callback(); }
+  void apply_backend_command(World& /*world*/, std::string_view /*producer*/, ByteView /*payload*/) const override {
+    backend_callback();
+  }
 
   std::function<void(World&, SessionId)> join_callback = [](World&, SessionId) {};
+  std::function<void()> close_callback = [] {};
+  std::function<void()> backend_callback = [] {};
   std::function<void(World&)> input_callback = [](World&) {};
   std::function<void(World&, EntityId)> timer_callback = [](World&, EntityId) {};
 };
@@ -133,7 +138,7 @@ TEST_F(LogicLoad, full_batches_of_eight_producers_leave_the_feed_running) {
   ASSERT_LT(run_producers(1), feed_gap_max);
   ASSERT_GT(producers->front().next_sequence, batch_command_count_max);
   const Duration gap = run_producers(producers->size());
-  EXPECT_KNOWN_FAILURE(EXPECT_LT(gap, feed_gap_max));
+  EXPECT_LT(gap, feed_gap_max);
 }
 
 TEST_F(LogicLoad, ninth_full_batch_is_not_refused) {
@@ -145,7 +150,7 @@ TEST_F(LogicLoad, ninth_full_batch_is_not_refused) {
   ASSERT_EQ(errors->size(), 9U);
   const auto success_count = std::ranges::count(*errors, BackendResult{}.error);
   ASSERT_GE(success_count, 8);
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(success_count, 9));
+  EXPECT_EQ(success_count, 9);
 }
 
 TEST_F(LogicLoad, sudden_rise_of_the_input_cost_leaves_the_feed_running) {
@@ -169,7 +174,7 @@ TEST_F(LogicLoad, sudden_rise_of_the_input_cost_leaves_the_feed_running) {
   };
   ASSERT_LT(offer_inputs(1us), 100ms);
   const Duration gap = offer_inputs(2ms);
-  EXPECT_KNOWN_FAILURE(EXPECT_LT(gap, feed_gap_max));
+  EXPECT_LT(gap, feed_gap_max);
 }
 
 TEST_F(LogicLoad, simultaneous_costly_joins_leave_the_feed_running) {
@@ -179,7 +184,59 @@ TEST_F(LogicLoad, simultaneous_costly_joins_leave_the_feed_running) {
   join_sessions(6, 500);
   const Duration gap = measure_feed_gap(5s);
   ASSERT_EQ(get_leader().get_statistics().session_count, 505U);
-  EXPECT_KNOWN_FAILURE(EXPECT_LT(gap, feed_gap_max));
+  EXPECT_LT(gap, feed_gap_max);
+}
+
+TEST_F(LogicLoad, simultaneous_costly_closes_leave_the_feed_running) {
+  join_sessions(1, 500);
+  run_for(1s);
+  rules.close_callback = [this] { add_processing_time(2ms); };
+  for (std::uint32_t id = 1; id <= 500; ++id) {
+    client.submit_command(CloseCommand{id, 1});
+  }
+  EXPECT_LT(measure_feed_gap(2s), 100ms);
+  EXPECT_EQ(get_leader().get_statistics().session_count, 0U);
+}
+
+TEST_F(LogicLoad, inputs_joins_and_batches_share_the_time_of_an_entry) {
+  constexpr std::uint32_t session_count = 200;
+  join_sessions(1, session_count);
+  run_for(500ms);
+  rules.input_callback = [this](World&) { add_processing_time(1ms); };
+  rules.join_callback = [this](World&, SessionId) { add_processing_time(1ms); };
+  rules.backend_callback = [this] { add_processing_time(1ms); };
+  for (std::size_t index = 0; index < 32; ++index) {
+    submit_full_batch(index, 1, [](const BackendResult&) {});
+  }
+  join_sessions(session_count + 1, 1000);
+  for (InputSequence sequence = 1; sequence <= 5; ++sequence) {
+    for (std::uint32_t id = 1; id <= session_count; ++id) {
+      client.submit_command(InputCommand{id, sequence, 0, {1}, version->find_session(id)->incarnation_number});
+    }
+  }
+  EXPECT_LT(measure_feed_gap(500ms), 200ms);
+  EXPECT_LT(measure_feed_gap(1s), 70ms);
+  // Each gets about a third of 80% of that time.
+  const LogicStatistics statistics = get_leader().get_statistics();
+  EXPECT_GT(statistics.applied_input_count, 200U);
+  EXPECT_GT(statistics.session_count - session_count, 200U);
+  EXPECT_GT(statistics.backend_command_count, 200U);
+}
+
+TEST_F(LogicLoad, repeat_of_an_applied_batch_does_not_enter_the_log) {
+  const auto results = std::make_shared<std::vector<BackendResult>>();
+  const auto measure_sent_size = [&] {
+    const std::uint64_t start_size = get_leader().get_statistics().peer_byte_count;
+    submit_full_batch(0, 1, [results](const BackendResult& result) { results->push_back(result); });
+    run_for(200ms);
+    return get_leader().get_statistics().peer_byte_count - start_size;
+  };
+  ASSERT_GT(measure_sent_size(), batch_payload_size_max);
+  EXPECT_LT(measure_sent_size(), batch_payload_size_max);
+  ASSERT_EQ(results->size(), 2U);
+  EXPECT_EQ(results->back().error, BackendError::none);
+  EXPECT_EQ(results->back().next_sequence, results->front().next_sequence);
+  EXPECT_EQ(results->back().command_ticks, results->front().command_ticks);
 }
 
 TEST_F(LogicLoad, migration_of_a_large_world_leaves_the_feed_running) {

@@ -3,7 +3,6 @@
 
 #include "logic/load_controller.h"
 #include "support/feed_cluster.h"
-#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -164,8 +163,27 @@ TEST(ExpensiveInputs, slow_entry_after_free_inputs_collects_no_entry_of_all_wait
   EXPECT_LE(cluster.take_longest_gap(), 1s);
 }
 
+TEST(ExpensiveInputs, jump_from_free_to_5_ms_delays_no_tick_by_over_200_ms) {
+  ExpensiveCluster fixture;
+  auto& [games, cluster] = fixture;
+  fixture.offer_inputs(1s);
+  LogicNode& leader = *cluster.nodes[cluster.find_leader()]->logic;
+  const std::uint64_t term = leader.get_consensus().get_status().term;
+  for (ExpensiveGame& node_game : games) {
+    node_game.input_time = 5ms;
+  }
+  std::ignore = cluster.take_longest_gap();
+  fixture.offer_inputs(1s);
+  EXPECT_LE(cluster.take_longest_gap(), 200ms);
+  const std::uint64_t first_input_count = leader.get_statistics().applied_input_count;
+  fixture.offer_inputs(2s);
+  EXPECT_LE(cluster.take_longest_gap(), 3 * tick_period);
+  EXPECT_GE(5ms * (leader.get_statistics().applied_input_count - first_input_count), 1s);
+  EXPECT_EQ(leader.get_consensus().get_status().term, term);
+}
+
 /// Small entries fit into one time slice, so their time per input does not predict that of a large one.
-TEST(ExpensiveInputs, known_issue_ticks_continue_on_nodes_that_are_preempted_during_large_entries) {
+TEST(ExpensiveInputs, ticks_continue_on_nodes_that_are_preempted_during_large_entries) {
   ExpensiveCluster fixture;
   auto& [games, cluster] = fixture;
   for (ExpensiveGame& node_game : games) {
@@ -179,7 +197,7 @@ TEST(ExpensiveInputs, known_issue_ticks_continue_on_nodes_that_are_preempted_dur
   fixture.offer_inputs(10s);
   const Duration gap = cluster.take_longest_gap();
   RecordProperty("gap_ms", std::to_string(gap / 1ms));
-  EXPECT_KNOWN_FAILURE(EXPECT_LE(gap, 100ms + games[0].preemption_time));
+  EXPECT_LE(gap, 100ms + games[0].preemption_time);
 }
 
 }  // namespace

@@ -55,7 +55,7 @@ TEST_F(SequencerTest, holds_inputs_during_the_ticks_that_a_restored_log_repeats)
 }
 
 TEST_F(SequencerTest, close_and_later_changes_of_its_instances_wait_for_the_queued_inputs_of_its_session) {
-  sequencer.set_input_count_max(1);
+  sequencer.set_time_limit(0ns);
   const CloseCommand close{1, 1};
   const DetachCommand detach{1, 1};
   const CloseCommand other_close{2, 1};
@@ -136,6 +136,34 @@ TEST_F(SequencerTest, one_sessions_flood_leaves_room_for_others) {
   EXPECT_NE(seal_commands({make_tap(1, sequence, sequence - 1)}), Bytes{});
 }
 
+TEST_F(SequencerTest, backend_request_enters_the_log_once_unless_its_node_has_missed_the_result) {
+  const Command request = BackendCommand{.request_id = 7, .operation = EventAcknowledgement{}};
+  const Bytes entry = seal_entry({request, request});
+  EXPECT_EQ(decode_message<TickEntry>(entry).value().commands.size(), encode_commands({request}).size());
+  EXPECT_EQ(seal_commands({request}), Bytes{});
+  apply_entry(entry);
+  sequencer.add_command(request, encode_message(request), state.get_tick() - 1);
+  EXPECT_EQ(seal_commands({}), Bytes{});
+  sequencer.add_command(request, encode_message(request), state.get_tick());
+  EXPECT_EQ(seal_commands({}), encode_commands({request}));
+}
+
+TEST_F(SequencerTest, handover_passes_waiting_joins_and_a_sessions_own_commands_do_not) {
+  std::vector<Command> commands;
+  for (SessionId id = 100; id < 200; ++id) {
+    commands.emplace_back(make_join(id, 10));
+  }
+  commands.insert(commands.end(), {DetachCommand{199, 1}, AttachCommand{1, 2, 1, 20}});
+  apply_entry(seal_entry(commands));
+  ASSERT_EQ(find_session(199), nullptr);
+  EXPECT_EQ(find_session(1)->instances.size(), 2U);
+  while (sequencer.get_queued_size() > 0) {
+    apply_entry(seal_entry({}));
+  }
+  EXPECT_EQ(state.get_sessions().get_session_count(), 102U);
+  EXPECT_TRUE(find_session(199)->instances.empty());
+}
+
 /// Equal sequences make every session accept an input that names it by a wrong index.
 class IndexedInputTest : public SequencerTest {
  protected:
@@ -188,9 +216,15 @@ TEST_F(IndexedInputTest, order_of_two_sessions_alternates) {
 
 TEST_F(IndexedInputTest, inputs_reach_their_sessions_after_closes_in_flight) {
   std::vector<Command> closes;
+  std::vector<Command> measured_commands;
   for (SessionId id = 1; id <= 100; ++id) {
     closes.emplace_back(CloseCommand{id, 1});
+    const SessionId other_id = session_count + id.get_value();
+    measured_commands.insert(measured_commands.end(), {make_join(other_id, 10), CloseCommand{other_id, 1}});
   }
+  // One entry then takes all closes.
+  apply_commands(measured_commands);
+  sealed_tick = state.get_tick();
   EXPECT_EQ(apply_all_inputs_behind(closes), session_count - closes.size());
 }
 

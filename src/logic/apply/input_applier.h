@@ -26,6 +26,8 @@ class InputApplier {
 
   void set_settings(ApplySettings settings) { settings_ = std::move(settings); }
   [[nodiscard]] TaskPool* get_pool() const { return settings_.pool; }
+  [[nodiscard]] TimePoint read_clock() const { return settings_.read_clock(); }
+  [[nodiscard]] std::size_t select_thread_count(const GameLogic& logic, std::size_t input_count) const;
   [[nodiscard]] bool can_speculate_early(const GameLogic& logic) const;
   /// Starts running the inputs that the entry of tick will probably have, unless threads would not pay. storage holds
   /// their payloads. base must not change until begin_entry() or discard_speculation().
@@ -43,7 +45,9 @@ class InputApplier {
 
   /// Returns the elapsed time per input of recent entries, if there were any.
   [[nodiscard]] std::optional<Duration> get_input_time() const { return selector_.get_input_time(); }
-  /// Returns the input count of the largest of those entries.
+  /// Returns that of the last entry with inputs, or 0.
+  [[nodiscard]] Duration get_last_input_time() const { return selector_.get_last_input_time(); }
+  /// Returns the input count of the largest of the recent entries.
   [[nodiscard]] std::size_t get_measured_input_count() const { return selector_.get_measured_input_count(); }
   /// Returns whether the inputs of the last entry ran ahead of it.
   [[nodiscard]] bool was_entry_early() const { return was_entry_early_; }
@@ -59,7 +63,6 @@ class InputApplier {
     std::size_t thread_count = 0;
   };
 
-  [[nodiscard]] std::size_t select_thread_count(const GameLogic& logic, std::size_t input_count) const;
   /// Returns the number of inputs that it has applied.
   std::size_t commit_early_speculation(const GameLogic& logic, RulesWorld& world);
   void run_inputs(const GameLogic& logic, RulesWorld& world, std::span<const SessionInput> inputs);

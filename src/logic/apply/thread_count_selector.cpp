@@ -19,6 +19,11 @@ std::size_t ThreadCountSelector::RecentTimes::get_input_count_max() const {
   return std::ranges::max(runs_, {}, &Run::input_count).input_count;
 }
 
+Duration ThreadCountSelector::RecentTimes::get_last_input_time() const {
+  const Run& run = runs_[(run_count_ + runs_.size() - 1) % runs_.size()];
+  return run.time / std::max<std::int64_t>(static_cast<std::int64_t>(run.input_count), 1);
+}
+
 std::optional<Duration> ThreadCountSelector::RecentTimes::estimate_input_time() const {
   const std::size_t count_max = get_input_count_max();
   std::optional<Duration> input_time;

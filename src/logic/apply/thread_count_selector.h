@@ -17,7 +17,9 @@ class ThreadCountSelector {
   void record_parallel_run(std::size_t input_count, Duration elapsed_time, Duration rule_time);
   /// Returns the elapsed time per input of recent runs, if there were any.
   [[nodiscard]] std::optional<Duration> get_input_time() const { return elapsed_times_.estimate_input_time(); }
-  /// Returns the input count of the largest of those runs.
+  /// Returns that of the last run, or 0.
+  [[nodiscard]] Duration get_last_input_time() const { return elapsed_times_.get_last_input_time(); }
+  /// Returns the input count of the largest of the recent runs.
   [[nodiscard]] std::size_t get_measured_input_count() const { return elapsed_times_.get_input_count_max(); }
 
  private:
@@ -27,6 +29,7 @@ class ThreadCountSelector {
     /// Preemption only lengthens a run, so this is the least time per input. Runs with under half the inputs of the
     /// largest do not count, since a few inputs may all be cheap.
     [[nodiscard]] std::optional<Duration> estimate_input_time() const;
+    [[nodiscard]] Duration get_last_input_time() const;
     [[nodiscard]] std::size_t get_input_count_max() const;
 
    private:

@@ -1,14 +1,22 @@
 #include "logic/backend/backend_server.h"
 
-#include "logic/backend/backend_queue.h"
 #include "protocol/overloaded.h"
 
 namespace twinrender {
 namespace {
 
-constexpr Duration resubmission_interval = 100ms;
+constexpr Duration resubmission_interval_min = 100ms;
+/// The copies of a large operation take at most 1 Mbit/s.
+constexpr Duration resubmission_time_per_byte = 8us;
+/// Further batches wait here, since they would delay the inputs and acknowledgements on this node's link.
+constexpr std::size_t submitted_size_limit = 4 * batch_payload_size_max;
 /// It outlasts a failover. A backend then tries another node.
 constexpr Duration confirmation_gap_max = 1s;
+
+/// Returns whether batch, for which check_batch() has returned result, would change the state.
+bool has_new_commands(const CommandBatch& batch, const BackendResult& result) {
+  return result.error == BackendError::none && batch.first_sequence + batch.payloads.size() > result.next_sequence;
+}
 
 }  // namespace
 
@@ -19,11 +27,6 @@ void BackendServer::add_request(TimePoint now, BackendRequest request) {
     return;
   }
   auto& [operation, callback] = std::get<OperationRequest>(request);
-  // A query's barrier is exempt, so that batches do not fail reads.
-  if (operation_size_ >= backend_queue_size_max) {
-    callback({.error = BackendError::unavailable});
-    return;
-  }
   const auto convert_cursor = [&](EventCursor& cursor) -> BackendOperation {
     // This node may lag behind the cursor. If it lags by a branch, the log refuses the command.
     const EventCursor& end = get_outbox().get_end();
@@ -40,26 +43,26 @@ void BackendServer::add_request(TimePoint now, BackendRequest request) {
 void BackendServer::add_operation(TimePoint now, BackendOperation operation, ResultCallback callback) {
   PendingOperation& pending = operations_.emplace_back(
       PendingOperation{.callback = std::move(callback), .deadline = now + backend_request_timeout});
-  if (auto* batch = std::get_if<CommandBatch>(&operation);
-      batch != nullptr && check_batch(*batch).error != BackendError::none) {
-    pending.size = encode_message(*batch).size();
+  auto* batch = std::get_if<CommandBatch>(&operation);
+  pending.is_batch = batch != nullptr;
+  if (batch != nullptr && !has_new_commands(*batch, check_batch(*batch))) {
     pending.withheld_batch = std::move(*batch);
     operation = EventAcknowledgement{};
   }
   set_command(pending, get_outbox().get_end().get_branch_id(), std::move(operation));
-  pending.size += pending.record.size();
-  operation_size_ += pending.size;
 }
 
 void BackendServer::set_command(PendingOperation& operation, std::uint64_t branch_id, BackendOperation content) {
   operation.request_id = request_id_ = extend_hash(request_id_, 0);
   operation.record = encode_message(Command(BackendCommand{request_id_, branch_id, std::move(content)}));
-  operation.submit_time = distant_past;
+  operation.submit_time.reset();
 }
 
 void BackendServer::decide_batch(PendingOperation& operation, const BackendResult& barrier_result) {
   BackendResult result = check_batch(*operation.withheld_batch);
-  if (result.error == BackendError::none) {
+  // A restore may have followed the barrier in its entry.
+  if (has_new_commands(*operation.withheld_batch, result) ||
+      (result.error == BackendError::none && barrier_result.branch_id != get_outbox().get_end().get_branch_id())) {
     set_command(operation, barrier_result.branch_id, *std::exchange(operation.withheld_batch, std::nullopt));
     return;
   }
@@ -94,7 +97,6 @@ Bytes BackendServer::serve_requests(TimePoint now, bool is_enabled, Tick confirm
   operations_.remove_if([&](PendingOperation& operation) {
     std::optional<BackendResult> result = find_result(now, operation, rejected_tick);
     if (result) {
-      operation_size_ -= operation.size;
       operation.callback(std::move(*result));
     }
     return result.has_value();
@@ -106,10 +108,26 @@ Bytes BackendServer::serve_requests(TimePoint now, bool is_enabled, Tick confirm
     }
     return page.has_value();
   });
-  Bytes records;
+  return take_due_records(now);
+}
+
+void BackendServer::resubmit_operations() {
   for (PendingOperation& operation : operations_) {
-    if (!operation.result && now >= operation.submit_time) {
-      operation.submit_time = now + resubmission_interval;
+    operation.submit_time.reset();
+  }
+}
+
+Bytes BackendServer::take_due_records(TimePoint now) {
+  Bytes records;
+  std::size_t submitted_size = 0;
+  for (PendingOperation& operation : operations_) {
+    if (operation.result || (!operation.submit_time && operation.is_batch && submitted_size >= submitted_size_limit)) {
+      continue;
+    }
+    submitted_size += operation.record.size();
+    if (now >= operation.submit_time.value_or(now)) {
+      operation.submit_time =
+          now + std::max(resubmission_interval_min, resubmission_time_per_byte * std::ssize(operation.record));
       records.insert(records.end(), operation.record.begin(), operation.record.end());
     }
   }
@@ -120,6 +138,7 @@ std::optional<BackendResult> BackendServer::find_result(TimePoint now, PendingOp
                                                         Tick rejected_tick) const {
   if (operation.result && operation.result->tick <= rejected_tick) {
     operation.result.reset();
+    operation.submit_time.reset();
   }
   if (is_enabled_ && operation.result && operation.result->tick <= confirmed_tick_) {
     return std::move(operation.result);
@@ -177,7 +196,8 @@ std::optional<EventPage> BackendServer::find_page(TimePoint now, PendingQuery& q
 TimePoint BackendServer::get_deadline() const {
   TimePoint deadline = operations_.empty() && queries_.empty() ? never : expiry_time_;
   for (const PendingOperation& operation : operations_) {
-    deadline = std::min({deadline, operation.deadline, operation.result ? never : operation.submit_time});
+    deadline =
+        std::min({deadline, operation.deadline, operation.result ? never : operation.submit_time.value_or(never)});
   }
   for (const PendingQuery& query : queries_) {
     deadline = std::min(deadline, query.wait_end_time > serving_time_ ? query.wait_end_time : never);

@@ -13,7 +13,8 @@ inline constexpr Duration backend_request_timeout = 2s;
 /// A node's pending requests of backends. Like the feed, it reveals only what a quorum of the voters has computed too.
 ///
 /// It repeats a command until it has the result, so copies may reach the log after the reply. A refusal is final
-/// nevertheless, because a batch enters the log only once this node's state would accept it.
+/// nevertheless, because a batch enters the log only once this node's state would accept it and lacks some
+/// of its commands.
 class BackendServer {
  public:
   /// seed must differ between nodes, and between the starts of one node.
@@ -23,6 +24,8 @@ class BackendServer {
   void add_request(TimePoint now, BackendRequest request);
   /// Takes the entry that the state has just applied.
   void add_results(const TickEvents& events);
+  /// Makes all operations due, since a new leader may lack them.
+  void resubmit_operations();
   /// Completes the requests that it can, and returns the Command records to submit. See StateConfirmation for the
   /// ticks.
   [[nodiscard]] Bytes serve_requests(TimePoint now, bool is_enabled, Tick confirmed_tick, Tick rejected_tick);
@@ -34,11 +37,12 @@ class BackendServer {
     Bytes record;
     ResultCallback callback;
     TimePoint deadline;
-    TimePoint submit_time = distant_past;
+    /// Of the next copy. It is absent before the first.
+    std::optional<TimePoint> submit_time;
     std::optional<BackendResult> result;  ///< Unconfirmed.
-    /// A batch that the state would refuse, perhaps because it lags. record is then a read barrier.
+    /// A batch that the state has applied, or would refuse, perhaps because it lags. record is then a read barrier.
     std::optional<CommandBatch> withheld_batch;
-    std::size_t size = 0;  ///< Its share of operation_size_.
+    bool is_batch = false;
   };
 
   enum class Barrier : std::uint8_t { absent, pending, passed, failed };
@@ -52,7 +56,9 @@ class BackendServer {
   void add_operation(TimePoint now, BackendOperation operation, ResultCallback callback);
   /// Gives operation a new request_id and record, which is due at once.
   void set_command(PendingOperation& operation, std::uint64_t branch_id, BackendOperation content);
-  /// Refuses or submits operation's withheld_batch, for the result of its barrier.
+  /// Returns the records that are due. Batches wait in their order while too many bytes lack a result.
+  [[nodiscard]] Bytes take_due_records(TimePoint now);
+  /// Answers or submits operation's withheld_batch, for the result of its barrier.
   void decide_batch(PendingOperation& operation, const BackendResult& barrier_result);
   [[nodiscard]] BackendResult check_batch(const CommandBatch& batch) const {
     return state_.get_backend().producers.check_batch(batch, state_.get_format_version());
@@ -66,7 +72,6 @@ class BackendServer {
   std::uint64_t request_id_;
   std::list<PendingOperation> operations_;
   std::list<PendingQuery> queries_;
-  std::size_t operation_size_ = 0;
   bool is_enabled_ = false;
   Tick confirmed_tick_ = 0;
   /// The node serves no backend from this time on, unless it confirms another tick.

@@ -82,7 +82,23 @@ BackendResult ProducerTable::compare_batch(const Producer* producer, const Comma
 }
 
 BackendResult ProducerTable::check_batch(const CommandBatch& batch, FormatVersion format_version) const {
-  return compare_batch(producers_.find(find_producer_id(batch.producer, format_version)), batch, true);
+  const Producer* producer = producers_.find(find_producer_id(batch.producer, format_version));
+  BackendResult result = compare_batch(producer, batch, true);
+  if (result.error == BackendError::none) {
+    result.command_ticks = list_command_ticks(producer, batch, 0);
+  }
+  return result;
+}
+
+std::vector<Tick> ProducerTable::list_command_ticks(const Producer* producer, const CommandBatch& batch, Tick tick) {
+  std::vector<Tick> ticks(batch.payloads.size(), tick);
+  for (const AppliedRange& range : producer != nullptr ? std::span(producer->ranges) : std::span<AppliedRange>()) {
+    for (std::uint64_t sequence = std::max(range.first_sequence, batch.first_sequence);
+         sequence < std::min(range.end_sequence, batch.first_sequence + ticks.size()); ++sequence) {
+      ticks[sequence - batch.first_sequence] = range.tick;
+    }
+  }
+  return ticks;
 }
 
 BackendResult ProducerTable::apply_batch(const CommandBatch& batch, Tick tick, FormatVersion format_version,
@@ -109,13 +125,7 @@ BackendResult ProducerTable::apply_batch(const CommandBatch& batch, Tick tick, F
   } else if (result.error != BackendError::none) {
     return result;
   }
-  result.command_ticks.assign(batch.payloads.size(), tick);
-  for (const AppliedRange& range : producer != nullptr ? std::span(producer->ranges) : std::span<AppliedRange>()) {
-    for (std::uint64_t sequence = std::max(range.first_sequence, batch.first_sequence);
-         sequence < std::min(range.end_sequence, end_sequence); ++sequence) {
-      result.command_ticks[sequence - batch.first_sequence] = range.tick;
-    }
-  }
+  result.command_ticks = list_command_ticks(producer, batch, tick);
   if (end_sequence > next_sequence) {
     const auto payloads = std::span(batch.payloads).last(end_sequence - next_sequence);
     append_range(id, batch.producer,

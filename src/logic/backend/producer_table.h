@@ -16,8 +16,8 @@ inline constexpr std::size_t retained_batch_count = 64;
 /// Applies each producer's commands once and in order. format_version is that of the log.
 class ProducerTable {
  public:
-  /// Returns the error and the next_sequence that batch would get now. Within a branch of the history, only
-  /// sequence_gap can later give way to success.
+  /// Returns the error and the next_sequence that batch would get now, and the ticks of its applied commands. Within a
+  /// branch of the history, only sequence_gap can later give way to success.
   [[nodiscard]] BackendResult check_batch(const CommandBatch& batch, FormatVersion format_version) const;
   /// Calls apply_payload for each command of batch that is new, unless it refuses the batch.
   [[nodiscard]] BackendResult apply_batch(const CommandBatch& batch, Tick tick, FormatVersion format_version,
@@ -79,6 +79,9 @@ class ProducerTable {
   /// Compares the payloads of batch that lie in range.
   [[nodiscard]] static BackendError compare_range(const AppliedRange& range, const CommandBatch& batch,
                                                   bool should_use_local_digests);
+  /// Returns the tick of each command of batch. Those that producer lacks get tick.
+  [[nodiscard]] static std::vector<Tick> list_command_ticks(const Producer* producer, const CommandBatch& batch,
+                                                            Tick tick);
   void append_range(std::uint64_t id, const std::string& name, AppliedRange range);
 
   SnapshotTable<Producer> producers_;

@@ -16,9 +16,17 @@ void LogicState::apply_command(const BackendCommand& command) {
 
 BackendResult LogicState::apply_operation(const CommandBatch& batch) {
   RulesWorld world = get_world();
-  return backend_.producers.apply_batch(batch, get_tick(), format_version_, [&](ByteView payload) {
-    world.try_call("apply_backend_command", 0, [&] { logic_->apply_backend_command(world, batch.producer, payload); });
+  BackendResult result;
+  measure_calls(call_meters_.backend_commands, [&] {
+    std::size_t call_count = 0;
+    result = backend_.producers.apply_batch(batch, get_tick(), format_version_, [&](ByteView payload) {
+      world.try_call("apply_backend_command", 0,
+                     [&] { logic_->apply_backend_command(world, batch.producer, payload); });
+      ++call_count;
+    });
+    return call_count;
   });
+  return result;
 }
 
 BackendResult LogicState::apply_operation(const EventAcknowledgement& acknowledgement) {
@@ -38,7 +46,7 @@ BackendResult LogicState::apply_operation(const SessionRevocation& revocation) {
 void LogicState::apply_command(const FinishCloseCommand& command) {
   if (Session* session = sessions_.find(command.session_id);
       session != nullptr && backend_.logins.is_closing(session->id)) {
-    close_session(*session);
+    close_session_on_request(*session);
   }
 }
 
