@@ -182,6 +182,26 @@ TEST(ExpensiveInputs, jump_from_free_to_5_ms_delays_no_tick_by_over_200_ms) {
   EXPECT_EQ(leader.get_consensus().get_status().term, term);
 }
 
+TEST(ExpensiveInputs, long_entries_cause_no_election) {
+  for (const auto& [leader_time, follower_time] : {std::pair{400ms, 230ms}, {230ms, 400ms}}) {
+    ExpensiveCluster fixture;
+    auto& [games, cluster] = fixture;
+    const std::size_t leader_index = cluster.find_leader();
+    const std::uint64_t term = cluster.nodes[leader_index]->logic->get_consensus().get_status().term;
+    for (std::size_t index = 0; index < games.size(); ++index) {
+      games[index].timer_time = index == leader_index ? leader_time : follower_time;
+    }
+    cluster.run_for(3s);
+    for (ExpensiveGame& node_game : games) {
+      node_game.timer_time = 0ms;
+    }
+    cluster.run_for(2s);
+    for (const auto& node : cluster.nodes) {
+      EXPECT_EQ(node->logic->get_consensus().get_status().term, term) << "leader_ms=" << leader_time / 1ms;
+    }
+  }
+}
+
 /// Small entries fit into one time slice, so their time per input does not predict that of a large one.
 TEST(ExpensiveInputs, ticks_continue_on_nodes_that_are_preempted_during_large_entries) {
   ExpensiveCluster fixture;

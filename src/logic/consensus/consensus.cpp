@@ -601,7 +601,11 @@ class Consensus::Implementation {
   }
 
   void apply_entries(TimePoint now) {
+    const Duration previous_apply_time = state_machine_.get_total_apply_time();
     applier.apply_entries(now);
+    if (participant) {
+      participant->record_apply_time(now, state_machine_.get_total_apply_time() - previous_apply_time);
+    }
     if (participant && applier.advance_snapshot(now)) {
       participant->report_snapshot(now);
     }

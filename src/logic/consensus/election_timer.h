@@ -23,6 +23,11 @@ class ElectionTimer {
     can_postpone_ = true;
   }
 
+  /// The leader may be busy until end_time.
+  void expect_silence_until(TimePoint end_time) {
+    deadline_ = std::max(deadline_, end_time + election_timeout + rank_interval * rank_);
+  }
+
   /// A pre-vote postpones only once, so that a candidate that cannot receive does not suppress all others.
   /// vote_latency is the measured time in which a quorum answers a candidate.
   void handle_granted_vote(TimePoint now, bool is_pre_vote, Duration vote_latency) {

@@ -23,6 +23,7 @@ constexpr Duration apply_time_per_part = 5ms;
 /// A longer backlog is a replay, which is faster without a turn of the event loop for each entry.
 constexpr LogIndex prepared_backlog_max = 64;
 constexpr std::size_t applied_size_limit = std::size_t{128} << 10U;
+constexpr Duration applied_time_limit = 25ms;
 
 }  // namespace
 
@@ -41,7 +42,9 @@ void EntryApplier::apply_entries(TimePoint now) {
     return;
   }
   bool is_waiting = false;
-  for (std::size_t size = 0; !is_halted_ && applied_position_.index < last_index && size < applied_size_limit;) {
+  const Duration end_apply_time = state_machine_.get_total_apply_time() + applied_time_limit;
+  for (std::size_t size = 0; !is_halted_ && applied_position_.index < last_index && size < applied_size_limit &&
+                             state_machine_.get_total_apply_time() < end_apply_time;) {
     prepare_next_entry();
     is_waiting = state_machine_.should_postpone_entry(now);
     if (is_waiting) {

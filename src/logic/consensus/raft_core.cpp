@@ -222,8 +222,10 @@ void RaftCore::start_election(TimePoint now) {
   raft_set_election_timeout(raft_.get(), quorum_timeout_ms);
 }
 
-void RaftCore::send_heartbeats(TimePoint now) {
+void RaftCore::send_heartbeats(TimePoint now, bool should_check_quorum) {
+  raft_set_election_timeout(raft_.get(), should_check_quorum ? quorum_timeout_ms : std::numeric_limits<int>::max());
   step(now, {.type = RAFT_TIMEOUT});
+  raft_set_election_timeout(raft_.get(), quorum_timeout_ms);
 }
 
 void RaftCore::submit_entry(TimePoint now, EntryKind kind, ByteView data) {

@@ -51,7 +51,7 @@ class RaftCore {
   /// Starts with a pre-vote. Only for a voter that does not lead and whose log is durable.
   void start_election(TimePoint now);
   /// Only for a leader. A peer that has not replied since the previous call gets its unacknowledged entries again.
-  void send_heartbeats(TimePoint now);
+  void send_heartbeats(TimePoint now, bool should_check_quorum);
   /// Only for a leader. A membership requires that the previous one has committed.
   void submit_entry(TimePoint now, EntryKind kind, ByteView data);
   /// Only for a leader whose term has no entry yet.

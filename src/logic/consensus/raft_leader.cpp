@@ -97,7 +97,8 @@ void RaftLeader::handle_timeout(TimePoint now) {
   if (now >= get_deadline()) {
     heartbeat_time_ = now + heartbeat_interval;
     quorum_check_time_ = now + RaftCore::quorum_timeout;
-    core_.send_heartbeats(now);
+    const bool should_check_quorum = now >= silence_end_time_ + heartbeat_interval;
+    core_.send_heartbeats(now, should_check_quorum);
     if (const NodeId id = context_.find_removed_voter(); id != 0 && core_.get_role() == RaftCore::Role::leader) {
       send_to_removed_voter(id, 0);
     }
@@ -109,7 +110,8 @@ void RaftLeader::handle_timeout(TimePoint now) {
     if (context_.has_joint_quorum(has_replied) || count_voters(context_.log.get_latest_members()) == 1) {
       quorum_contact_time_ = now;
     }
-    if (now > quorum_contact_time_ + reply_timeout && core_.get_role() == RaftCore::Role::leader) {
+    if (should_check_quorum && now > quorum_contact_time_ + reply_timeout &&
+        core_.get_role() == RaftCore::Role::leader) {
       // The library would continue to lead with a majority.
       step_down(now);
     }
@@ -364,7 +366,7 @@ void RaftLeader::transfer_leadership(TimePoint now, NodeId transferee_id) {
 }
 
 void RaftLeader::yield_if_disk_blocked(TimePoint now) {
-  if (now >= next_yield_time_ && context_.disk_monitor.is_blocked(now) &&
+  if (now >= std::max(next_yield_time_, silence_end_time_) && context_.disk_monitor.is_blocked(now) &&
       context_.log.get_commit_index() > context_.store.get_durable_index()) {
     transfer_leadership(now);
     next_yield_time_ = std::max(now + transfer_timeout_min, transfer_deadline_) + yield_delay;
@@ -374,6 +376,10 @@ void RaftLeader::yield_if_disk_blocked(TimePoint now) {
 bool RaftLeader::search_successor(TimePoint now, bool is_in_cooldown) {
   if (context_.log.get_commit_index() < first_index_) {
     // A slow voter is silent until it has stored the new term, and would then answer probes like a healthy one.
+    return false;
+  }
+  if (now < silence_end_time_) {
+    // A successor would apply the same entries.
     return false;
   }
   const NodeId successor_id = successor_search_.poll(now, [&](NodeId id) { return is_responsive(now, id); });

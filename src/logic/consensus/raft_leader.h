@@ -18,6 +18,9 @@ class RaftLeader {
   void handle_timeout(TimePoint now);
   [[nodiscard]] TimePoint get_deadline() const;
 
+  /// The voters may be busy until end_time, so their silence before it does not end this term.
+  void expect_silence_until(TimePoint end_time) { silence_end_time_ = std::max(silence_end_time_, end_time); }
+
   void send_entries(TimePoint now, NodeId peer_id, RaftCore::Replication replication);
   /// Call it after a series of send_entries(), so that a follower receives each entry before it must relay it.
   void send_relay_requests();
@@ -71,6 +74,7 @@ class RaftLeader {
   TimePoint heartbeat_time_;
   /// The last check that found replies of a quorum since the previous such check.
   TimePoint quorum_contact_time_;
+  TimePoint silence_end_time_ = distant_past;
   std::map<NodeId, TimePoint> reply_times_;
   std::map<NodeId, bool> can_peer_vote_;  ///< From each peer's last reply.
   /// The last entry sent to each peer since it last rejected a request.

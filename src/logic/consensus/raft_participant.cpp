@@ -15,6 +15,10 @@ constexpr Duration search_cooldown = 30s;
 /// On a slower disk, a candidate asks for votes while it stores its term. A fast one stores the term first, which costs
 /// little and keeps it from raising the others' terms if its disk has just blocked.
 constexpr Duration parallel_vote_latency_min = 15ms;
+/// A peer may take this many times as long as this node to apply an entry.
+constexpr int peer_apply_time_factor = 2;
+/// The timeouts allow for entries of up to this time.
+constexpr Duration ordinary_apply_time_max = 25ms;
 
 /// Removes the entries that the snapshot covers. They are committed, so the leader's are the same.
 void skip_compacted_entries(EntryBatch& batch, LogPosition snapshot_position) {
@@ -88,6 +92,18 @@ void RaftParticipant::advance_term(TimePoint now, Term term) {
   if (term > term_) {
     core_.advance_term(now, term);
     update_role(now);
+  }
+}
+
+void RaftParticipant::record_apply_time(TimePoint now, Duration apply_time) {
+  if (apply_time <= ordinary_apply_time_max) {
+    return;
+  }
+  const TimePoint end_time = now + peer_apply_time_factor * apply_time;
+  if (leader_) {
+    leader_->expect_silence_until(end_time);
+  } else if (leader_id_ != 0) {
+    election_timer_.expect_silence_until(end_time);
   }
 }
 

@@ -29,6 +29,8 @@ class RaftParticipant {
   void discard_unconfirmed_entries();
   /// Leaves the current term, if term is later.
   void advance_term(TimePoint now, Term term);
+  /// Reports that entries have taken apply_time from now on. The peers are silent while they apply the same entries.
+  void record_apply_time(TimePoint now, Duration apply_time);
   void report_snapshot(TimePoint now) { core_.report_snapshot(now); }
 
   /// Returns nullptr unless this node leads.
