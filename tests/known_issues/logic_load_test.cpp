@@ -369,7 +369,7 @@ TEST(FullOutbox, inputs_that_emit_events_are_applied_in_parallel) {
   apply_for_sessions([](std::uint32_t id) { return make_join(id + 100, 1); });
   const std::uint64_t parallel_input_count = apply_for_sessions([](std::uint32_t id) { return make_tap(id, 2); });
   ASSERT_EQ(state.get_applied_input_count(), 200U);
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(parallel_input_count, 100U));
+  EXPECT_EQ(parallel_input_count, 100U);
 }
 
 }  // namespace

@@ -5,7 +5,7 @@
 namespace twinrender {
 
 bool CallEffects::is_current(const BackendState& state) const {
-  return refused_event_count == 0 && state.outbox.has_room(event_size) &&
+  return state.outbox.has_room(event_size) && !(refused_size_min && state.outbox.has_room(*refused_size_min)) &&
          std::ranges::all_of(read_versions,
                              [&](const auto& read) { return state.records.get_version(read.first) == read.second; });
 }
@@ -92,6 +92,7 @@ bool EffectWorld::emit_event(ByteView payload) {
   const std::size_t size = effects.event_size + Outbox::get_event_size(payload);
   if (!state_->outbox.has_room(size)) {
     ++effects.refused_event_count;
+    effects.refused_size_min = std::min(size, effects.refused_size_min.value_or(size));
     return false;
   }
   effects.event_size = size;

@@ -16,6 +16,8 @@ struct CallEffects {
   std::size_t event_size = 0;
   std::vector<SessionId> closed_session_ids;
   std::size_t refused_event_count = 0;
+  /// The least size of the call's events that the outbox has had no room for.
+  std::optional<std::size_t> refused_size_min;
   bool is_empty = true;
 
   /// Returns whether the call would have got the same results from state. It may return false although it would.
