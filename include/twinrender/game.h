@@ -56,7 +56,7 @@ class World {
   /// Also cancels the timer of id. Has no effect on an avatar, which lasts as long as its session.
   virtual void remove_entity(EntityId id) = 0;
   /// Replaces the entity's timer. GameLogic::handle_timer runs once, in the first later log entry at or after tick.
-  /// A restore that makes the tick jump postpones the timers of the world that it replaces by that jump.
+  /// A restore postpones the replaced world's timers by a jump of the tick, and in format 9 the backup's by its age.
   virtual void set_timer(EntityId id, api::Tick tick) = 0;
 
   // See docs/backend.md for the rest. The defaults serve only a World of a game's own tests.

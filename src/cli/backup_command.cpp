@@ -187,7 +187,8 @@ void convert_rules(VerifiedBackup& file, const Game& game, const LogicStatus& le
   }
   ByteRope bytes;
   read_pieces(*file.stream, [&](ByteView piece) { bytes.append_bytes(piece); });
-  bytes = encode_backup(migrate_backup(decode_backup(bytes), game, version, leader.statistics.applied_tick));
+  bytes = encode_backup(migrate_backup(decode_backup(bytes), game, version, leader.statistics.applied_tick,
+                                       leader.replica.format_version));
   auto stream = std::make_unique<std::stringstream>();
   bytes.visit_pieces(
       [&](ByteView piece) { stream->write(reinterpret_cast<const char*>(piece.data()), std::ssize(piece)); });

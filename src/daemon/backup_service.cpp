@@ -65,14 +65,14 @@ void BackupService::start_restore(const RestoreOptions& options, const ByteRope&
 }
 
 ByteRope BackupService::convert_backup(std::uint64_t restore_id, const Backup& backup, RulesVersion rules_version,
-                                       Tick tick) {
+                                       Tick tick, FormatVersion format_version) {
   const std::scoped_lock lock(conversion_mutex_);
   if (const auto last = conversion_.lock();
       last && last->restore_id == restore_id && last->rules_version == rules_version) {
     return last->file;
   }
   const auto call_rules = [this](const std::function<void()>& call) { complete_on_event_loop(local_node_, call); };
-  ByteRope file = encode_backup(migrate_backup(backup, game_, rules_version, tick, call_rules));
+  ByteRope file = encode_backup(migrate_backup(backup, game_, rules_version, tick, format_version, call_rules));
   if (backup.rules_version < rules_version) {
     const auto conversion = std::make_shared<const Conversion>(Conversion{restore_id, rules_version, file});
     conversion_ = conversion;
@@ -85,13 +85,14 @@ ByteRope BackupService::convert_backup(std::uint64_t restore_id, const Backup& b
 }
 
 bool BackupService::try_stage_restore(const RestoreOptions& options, const ByteRope& file) {
-  const auto [rules_version, tick] = call_on_event_loop(local_node_, [this] {
-    return std::pair(node_.get_replica_status().rules_version, node_.get_statistics().applied_tick);
+  const auto [rules_version, format_version, tick] = call_on_event_loop(local_node_, [this] {
+    const ReplicaStatus status = node_.get_replica_status();
+    return std::tuple(status.rules_version, status.format_version, node_.get_statistics().applied_tick);
   });
   Backup decoded = decode_backup(file);
   const Tick backup_tick = decoded.tick;
   RestoreRequest request{options.restore_id, options.is_staged,
-                         convert_backup(options.restore_id, decoded, rules_version, tick)};
+                         convert_backup(options.restore_id, decoded, rules_version, tick, format_version)};
   // The checks need only the snapshot's format, and the event loop would free the rest.
   decoded.snapshot = decoded.snapshot.copy_bytes(0, snapshot_prefix_size);
   // The event loop may still run the request after a timeout of this call.

@@ -36,7 +36,7 @@ class BackupService {
   /// Returns the file for rules_version. A long migration can depose the leader, so the node keeps the result for its
   /// next term: otherwise each leader would start again.
   [[nodiscard]] ByteRope convert_backup(std::uint64_t restore_id, const Backup& backup, RulesVersion rules_version,
-                                        Tick tick);
+                                        Tick tick, FormatVersion format_version);
   [[nodiscard]] ByteRope wait_for_backup(const std::function<std::optional<Backup>()>& get_backup);
 
   LocalNode& local_node_;

@@ -293,7 +293,7 @@ TEST_F(LogicLoad, restore_keeps_periodic_timers_staggered) {
   ASSERT_EQ(get_leader().get_replica_status().restore_count, 1U);
   const std::size_t tick_count = count_timer_ticks();
   ASSERT_GT(tick_count, 0U);
-  EXPECT_KNOWN_FAILURE(EXPECT_GT(tick_count, period_tick_count / 2));
+  EXPECT_GT(tick_count, period_tick_count / 2);
 }
 
 TEST_F(LogicLoad, backup_of_a_small_world_takes_under_2_s) {

@@ -1,7 +1,9 @@
 #include "logic/state/entity_store.h"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 
+#include <map>
 #include <random>
 
 #include "support/brute_force_nearest.h"
@@ -186,6 +188,58 @@ TEST(EntityStore, timers_that_are_set_repeatedly_run_once_in_id_order) {
   EXPECT_EQ(store.take_due_timer(), game_entity_bit | 1U);
   EXPECT_EQ(store.take_due_timer(), game_entity_bit | 2U);
   EXPECT_EQ(store.take_due_timer(), std::nullopt);
+}
+
+TEST(EntityStore, random_timers_run_in_the_order_of_their_ticks_and_ids) {
+  std::mt19937 random(1);
+  EntityStore store(15'000);
+  std::map<EntityId, api::Tick> expected_ticks;
+  for (api::Tick tick = 1; tick < 5000; tick += 1 + random() % 3) {
+    store.begin_tick(tick);
+    const auto change_timer = [&] {
+      const EntityId id = game_entity_bit | random() % 200;
+      const api::Tick due_tick = tick + 1 + random() % 20;
+      const bool is_removal = random() % 4 == 0;
+      store.begin_transaction();
+      is_removal ? store.remove_entity(id) : store.set_timer(id, due_tick);
+      if (random() % 4 == 0) {
+        store.roll_back_transaction();
+        return;
+      }
+      store.commit_transaction();
+      expected_ticks[id] = due_tick;
+      if (is_removal) {
+        expected_ticks.erase(id);
+      }
+    };
+    for (int count = 0; count < 20; ++count) {
+      change_timer();
+    }
+    const auto find_earliest = [&] {
+      return std::ranges::min_element(expected_ticks, {}, [](const auto& timer) { return timer.second; });
+    };
+    for (; find_earliest()->second <= tick; change_timer()) {
+      ASSERT_EQ(store.take_due_timer(), find_earliest()->first);
+      expected_ticks.erase(find_earliest());
+    }
+    ASSERT_EQ(store.take_due_timer(), std::nullopt);
+  }
+}
+
+/// A queue that kept them would have to be rebuilt in some tick.
+TEST(EntityStore, replaced_timers_take_no_memory) {
+  constexpr EntityId timer_count = 5000;
+  EntityStore store(15'000);
+  const auto replace_timers = [&](api::Tick first_tick) {
+    for (EntityId index = 0; index < timer_count; ++index) {
+      store.set_timer(game_entity_bit | index, first_tick + index % 100);
+    }
+    return mallinfo2().uordblks;
+  };
+  const std::size_t first_size = replace_timers(1000);
+  for (api::Tick round = 2; round <= 20; ++round) {
+    ASSERT_LT(replace_timers(1000 * round), first_size + timer_count * sizeof(EntityId));
+  }
 }
 
 TEST(EntityStore, game_neither_creates_nor_removes_avatars) {

@@ -175,6 +175,34 @@ TEST(LargeSnapshot, parts_are_bounded_in_bytes) {
   EXPECT_EQ(copy.get_hash(), expected_hash);
 }
 
+TEST(LargeRestore, timers_keep_their_remaining_time_from_format_9_on) {
+  for (const FormatVersion version : {8, 9}) {
+    LogicScript script;
+    script.format_version = version;
+    script.apply_commands({make_join(1, 1)});
+    script.apply_commands({make_tap(1, 1)});
+    ASSERT_EQ(script.state.get_entities().get_timer_count(), 1U);
+    Backup backup = script.state.create_backup_header();
+    backup.snapshot = script.state.save_snapshot();
+    const auto count_remaining_ticks = [&] {
+      const Tick start_tick = script.state.get_tick();
+      while (script.state.get_entities().get_timer_count() > 0) {
+        script.apply_commands({});
+      }
+      return script.state.get_tick() - start_tick;
+    };
+    const TickCount tick_count = count_remaining_ticks();
+    ASSERT_GT(tick_count, 1U);
+    script.apply_commands(
+        {RestorePartCommand{.restore_id = 1, .step = RestoreStep::replace, .data = encode_backup(backup).copy_bytes()}},
+        1000);
+    const std::uint64_t hash = script.state.get_hash();
+    script.state.restore_snapshot(script.state.save_snapshot());
+    EXPECT_EQ(script.state.get_hash(), hash);
+    EXPECT_EQ(count_remaining_ticks(), version == 9 ? tick_count : TickCount{1});
+  }
+}
+
 TEST(LargeSnapshot, log_snapshot_waits_for_a_backup_instead_of_finishing_it_at_once) {
   LargeWorld world(10'000);
   SnapshotWriter writer(world.state);

@@ -5,7 +5,7 @@
 namespace twinrender {
 
 Backup migrate_backup(Backup backup, const Game& game, RulesVersion rules_version, Tick tick,
-                      const RulesExecutor& call_rules) {
+                      FormatVersion format_version, const RulesExecutor& call_rules) {
   std::unique_ptr<LogicState> owned_state;
   call_rules([&] { owned_state = std::make_unique<LogicState>(game.get_profile(), game.get_logic()); });
   LogicState& state = *owned_state;
@@ -19,7 +19,9 @@ Backup migrate_backup(Backup backup, const Game& game, RulesVersion rules_versio
   if (backup.game_name == game.get_profile().name && backup.rules_version < rules_version &&
       state.has_rules(backup.rules_version)) {
     bool is_migrated = false;
-    call_rules([&] { is_migrated = state.try_migrate_rules(rules_version, std::max(tick, state.get_tick() + 1)); });
+    call_rules([&] {
+      is_migrated = state.try_migrate_rules(rules_version, std::max(tick, state.get_tick() + 1), format_version);
+    });
     if (!is_migrated) {
       throw InputError(fmt::format("the backup cannot be converted from rules_version={} to {}: {}",
                                    backup.rules_version, rules_version, state.get_rule_failures().last_description));

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "logic/backup/backup_file.h"
+#include "logic/tick_entry.h"
 #include "twinrender/game.h"
 
 namespace twinrender {
@@ -11,9 +12,11 @@ namespace twinrender {
 using RulesExecutor = std::function<void(const std::function<void()>&)>;
 
 /// Returns backup in this version's format and, if game contains its older rules, converted to rules_version as at
-/// tick. A node that replays the restore then needs neither. Throws InputError if that fails.
+/// tick. A node that replays the restore then needs neither. format_version is that of the cluster's log. Throws
+/// InputError if that fails.
 [[nodiscard]] Backup migrate_backup(
     Backup backup, const Game& game, RulesVersion rules_version, Tick tick,
+    FormatVersion format_version = tick_entry_version,
     const RulesExecutor& call_rules = [](const std::function<void()>& call) { call(); });
 
 }  // namespace twinrender

@@ -6,9 +6,6 @@
 namespace twinrender {
 namespace {
 
-/// The timer queue is rebuilt when cancellations have made it this many times as large as necessary.
-constexpr std::size_t queued_timer_factor_max = 32;
-
 std::uint64_t hash_timer(EntityId id, Tick tick) {
   return extend_hash(extend_hash(0, id), tick);
 }
@@ -161,7 +158,7 @@ void EntityStore::remove_from_cell(CellKey key, EntityId id) {
 }
 
 void EntityStore::set_timer(EntityId id, api::Tick tick) {
-  store_timer({id, std::max<Tick>(tick, tick_ + 1)});
+  store_timer({id, std::max<Tick>(tick, tick_ + 1) - timer_offset_});
 }
 
 /// Keeps a tick that has passed, as the timers of a restored world have.
@@ -170,7 +167,9 @@ void EntityStore::store_timer(Timer timer) {
   record_undo<Timer>(timer_undo_log_, timer.id, nullptr);
   hash_ += hash_timer(timer.id, timer.tick);
   timers_.insert(timer);
-  queue_timer(timer);
+  std::vector<EntityId>& ids = timer_queue_[timer.tick];
+  queue_indexes_.push_back(static_cast<std::uint32_t>(ids.size()));
+  ids.push_back(timer.id);
 }
 
 void EntityStore::postpone_timers(TickCount tick_count) {
@@ -181,9 +180,20 @@ void EntityStore::postpone_timers(TickCount tick_count) {
   }
 }
 
-void EntityStore::queue_timer(Timer timer) {
-  timer_queue_[timer.tick].push_back(timer.id);
-  ++queued_timer_count_;
+void EntityStore::dequeue_timer(Timer timer, std::uint32_t queue_index) {
+  const auto slot = timer_queue_.find(timer.tick);
+  if (slot == timer_queue_.end() || queue_index >= slot->second.size() || slot->second[queue_index] != timer.id) {
+    return;
+  }
+  std::vector<EntityId>& ids = slot->second;
+  ids[queue_index] = ids.back();
+  queue_indexes_[timers_.get_index(ids.back())] = queue_index;
+  ids.pop_back();
+  if (ids.empty()) {
+    timer_queue_.erase(slot);
+  } else if (ids.size() < ids.capacity() / 4) {
+    ids.shrink_to_fit();
+  }
 }
 
 bool EntityStore::is_timer_set(Timer timer) const {
@@ -195,6 +205,11 @@ void EntityStore::cancel_timer(EntityId id) {
   if (const Timer* timer = timers_.find(id)) {
     record_undo(timer_undo_log_, id, timer);
     hash_ -= hash_timer(id, timer->tick);
+    std::uint32_t& queue_index = queue_indexes_[timers_.get_index(id)];
+    dequeue_timer(*timer, queue_index);
+    // As in timers_, the last record takes the index of the erased one.
+    queue_index = queue_indexes_.back();
+    queue_indexes_.pop_back();
     timers_.erase(id);
   }
 }
@@ -222,21 +237,12 @@ void EntityStore::begin_tick(Tick tick) {
 }
 
 void EntityStore::collect_due_timers() {
-  if (queued_timer_count_ > queued_timer_factor_max * timers_.get_records().size()) {
-    timer_queue_.clear();
-    queued_timer_count_ = 0;
-    for (const Timer& timer : timers_.get_records()) {
-      queue_timer(timer);
-    }
-  }
-  for (; !timer_queue_.empty() && timer_queue_.begin()->first <= tick_; timer_queue_.erase(timer_queue_.begin())) {
+  for (; !timer_queue_.empty() && timer_queue_.begin()->first <= tick_ - timer_offset_;
+       timer_queue_.erase(timer_queue_.begin())) {
     const auto& [due_tick, ids] = *timer_queue_.begin();
-    queued_timer_count_ -= ids.size();
     timers_.prefetch_records(ids);
     for (const EntityId id : ids) {
-      if (is_timer_set({id, due_tick})) {
-        due_timers_.push_back({id, due_tick});
-      }
+      due_timers_.push_back({id, due_tick});
     }
   }
   std::ranges::sort(due_timers_, std::greater{}, [](const Timer& timer) { return std::pair(timer.tick, timer.id); });

@@ -59,7 +59,12 @@ class EntityStore {
   void set_tick(Tick tick) { tick_ = tick; }
   /// Removes and returns the earliest timer that is due, with ties broken by id.
   [[nodiscard]] std::optional<EntityId> take_due_timer();
+  /// Visits every timer, as log format 8 requires for its hash.
   void postpone_timers(TickCount tick_count);
+  /// Each timer is due this many ticks after its stored tick, so a larger offset postpones all in constant time. The
+  /// owner saves it.
+  [[nodiscard]] TickCount get_timer_offset() const { return timer_offset_; }
+  void set_timer_offset(TickCount offset) { timer_offset_ = offset; }
   /// Unlike put_entity() and remove_entity(), these two also apply to avatars.
   void store_entity(Entity entity);
   void erase_entity(EntityId id);
@@ -93,7 +98,7 @@ class EntityStore {
   /// Returns every id in ascending order.
   [[nodiscard]] std::vector<EntityId> list_entity_ids() const;
   /// Returns the hash of all entities and timers. It does not depend on the order of the changes that led to them.
-  [[nodiscard]] std::uint64_t get_hash() const { return hash_; }
+  [[nodiscard]] std::uint64_t get_hash() const { return hash_ + timer_offset_; }
   /// Returns them in ascending order.
   [[nodiscard]] std::vector<EntityId> list_cell_entity_ids(CellKey key) const {
     return cell_index_.list_entity_ids(key);
@@ -123,7 +128,7 @@ class EntityStore {
  private:
   struct Timer {
     EntityId id = 0;
-    Tick tick = 0;
+    Tick tick = 0;  ///< Without timer_offset_.
   };
 
   /// The value before a change, which is absent before a creation.
@@ -140,7 +145,8 @@ class EntityStore {
   void erase_record(EntityId id);
   void remove_from_cell(CellKey key, EntityId id);
   void store_timer(Timer timer);
-  void queue_timer(Timer timer);
+  /// Removes a timer of timers_ from timer_queue_, unless collect_due_timers() has taken it.
+  void dequeue_timer(Timer timer, std::uint32_t queue_index);
   [[nodiscard]] bool is_timer_set(Timer timer) const;
   void collect_due_timers();
   void cancel_timer(EntityId id);
@@ -154,9 +160,11 @@ class EntityStore {
   mutable NearestIndex tick_start_index_;
   std::vector<EntityMove> moves_;
   SnapshotTable<Timer> timers_;
-  /// The ids whose timer has been set to each tick. Cancelling leaves them, so only timers_ tells which are valid.
+  TickCount timer_offset_ = 0;
+  /// The ids of each tick's timers, in any order.
   absl::btree_map<Tick, std::vector<EntityId>> timer_queue_;
-  std::size_t queued_timer_count_ = 0;
+  /// For each record of timers_, its index among the ids of its tick.
+  ChunkedVector<std::uint32_t> queue_indexes_;
   /// What collect_due_timers() has taken from timer_queue_, in descending order of tick and id.
   std::vector<Timer> due_timers_;
   std::vector<EntityChange> changes_;

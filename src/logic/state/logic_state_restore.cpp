@@ -47,9 +47,17 @@ bool LogicState::try_migrate_world(RulesWorld world, RulesVersion source_version
   return is_migrated;
 }
 
-bool LogicState::try_migrate_rules(RulesVersion version, Tick tick) {
-  const Tick own_tick = get_tick();
+void LogicState::resume_at_tick(Tick tick, FormatVersion format_version) {
+  if (format_version >= 9) {
+    entities_.set_timer_offset(entities_.get_timer_offset() + (tick - get_tick()));
+  }
   entities_.begin_tick(tick);
+}
+
+bool LogicState::try_migrate_rules(RulesVersion version, Tick tick, FormatVersion format_version) {
+  const Tick own_tick = get_tick();
+  const TickCount own_timer_offset = entities_.get_timer_offset();
+  resume_at_tick(tick, format_version);
   // The backup's branch may have given the next sequence numbers to other events than those of the migration.
   if (!backend_.outbox.get_end().branches.empty()) {
     backend_.outbox.start_branch(tick);
@@ -58,6 +66,7 @@ bool LogicState::try_migrate_rules(RulesVersion version, Tick tick) {
   const bool is_migrated =
       try_migrate_world({entities_, backend_, rule_failures_, tick_entry_version}, rules_version_, version);
   entities_.begin_tick(own_tick);
+  entities_.set_timer_offset(own_timer_offset);
   rules_version_ = is_migrated ? version : rules_version_;
   return is_migrated;
 }
@@ -115,7 +124,7 @@ void LogicState::replace_world(const CompletedRestore& restore) {
     events_.missing_rules_version = backup->rules_version;
     return;
   }
-  restored.entities_.begin_tick(get_tick());
+  restored.resume_at_tick(get_tick(), format_version_);
   // There is no branch in the log of an earlier release.
   if (const EventCursor& end = backend_.outbox.get_end(); !end.branches.empty()) {
     restored.backend_.outbox.inherit_first_branch(backend_.outbox);

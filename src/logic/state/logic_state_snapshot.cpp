@@ -71,6 +71,7 @@ LogicState::SnapshotHeader LogicState::create_snapshot_header(bool is_backup) co
   if (format_version_ >= 9) {
     refused_joins_.save(writer);
     backend_.outbox.save_lineage(writer);
+    writer(entities_.get_timer_offset());
   }
   header.end = std::move(fields);
   return header;
@@ -154,6 +155,8 @@ bool LogicState::load_snapshot_part(WireReader& reader) {
   if (!load_table_part(reader, loaded_snapshot_version_)) {
     return false;
   }
+  check_invariant(entities_.get_timer_offset() <= get_tick(), "the snapshot's timer_offset={} exceeds its tick={}",
+                  entities_.get_timer_offset(), get_tick());
   for (const Session& session : sessions_.get_records()) {
     check_invariant((session.id.get_value() & game_entity_bit) == 0 && entities_.find_entity(session.id) != nullptr,
                     "the snapshot's session_id={} is repeated or has no avatar", session.id);
@@ -207,6 +210,9 @@ std::uint32_t LogicState::read_snapshot_header(WireReader& reader) {
   if (format_version_ >= 9) {
     refused_joins_.load(reader);
     backend_.outbox.load_lineage(reader);
+    TickCount timer_offset = 0;
+    reader(timer_offset);
+    entities_.set_timer_offset(timer_offset);
   }
   return version;
 }
