@@ -310,7 +310,7 @@ TEST_F(LogicLoad, backup_of_a_small_world_takes_under_2_s) {
   run_for(1s);
   ASSERT_LT(get_leader().get_state().save_snapshot().size(), 100'000U);
   const Duration backup_time = measure_backup_time();
-  EXPECT_KNOWN_FAILURE(EXPECT_LT(backup_time, 2s));
+  EXPECT_LT(backup_time, 2s);
 }
 
 TEST_F(LogicLoad, recoveries_of_full_accounts_leave_the_feed_running) {

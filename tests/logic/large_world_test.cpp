@@ -1,5 +1,6 @@
 // No entry may do work in proportion to the world's size, and a node may restart between any two entries.
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include "logic/backup/restore_loader.h"
 #include "logic/backup/snapshot_writer.h"
@@ -175,6 +176,33 @@ TEST(LargeSnapshot, parts_are_bounded_in_bytes) {
   EXPECT_EQ(copy.get_hash(), expected_hash);
 }
 
+TEST(LargeSnapshot, change_of_an_account_does_not_copy_its_other_records) {
+  constexpr std::uint64_t account_count = 100;
+  RecordStore store;
+  for (AccountId id = 1; id <= account_count; ++id) {
+    for (RecordKey key = 0; key < account_record_count_max; ++key) {
+      store.store_record({id, key}, Bytes(record_size_max, 1));
+    }
+  }
+  const std::uint64_t expected_hash = store.get_hash(tick_entry_version);
+  const auto measure_heap_size = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+  store.start_snapshot();
+  const std::size_t start_size = measure_heap_size();
+  for (AccountId id = 1; id <= account_count; ++id) {
+    store.store_record({id, 0}, Bytes(8));
+  }
+  EXPECT_LT(measure_heap_size(), start_size + store.get_data_size() / 20);
+
+  Bytes snapshot;
+  for (std::size_t size = 0; !store.append_snapshot_part(snapshot); size = snapshot.size()) {
+    ASSERT_LT(snapshot.size() - size, 2 * snapshot_part_size_max);
+  }
+  RecordStore copy;
+  WireReader reader(snapshot);
+  ASSERT_TRUE(copy.load_part(reader));
+  EXPECT_EQ(copy.get_hash(tick_entry_version), expected_hash);
+}
+
 TEST(LargeRestore, timers_keep_their_remaining_time_from_format_9_on) {
   for (const FormatVersion version : {8, 9}) {
     LogicScript script;
@@ -204,7 +232,7 @@ TEST(LargeRestore, timers_keep_their_remaining_time_from_format_9_on) {
 }
 
 TEST(LargeSnapshot, log_snapshot_waits_for_a_backup_instead_of_finishing_it_at_once) {
-  LargeWorld world(10'000);
+  LargeWorld world(200'000);
   SnapshotWriter writer(world.state);
   writer.request_backup();
   // Each entry is a checkpoint, so only the backup holds up the snapshot.

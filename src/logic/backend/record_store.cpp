@@ -26,7 +26,7 @@ std::optional<ByteView> RecordStore::find_record(RecordId id) const {
     return std::nullopt;
   }
   const auto record = std::ranges::find(group->records, id.key, &StoredRecord::key);
-  return record != group->records.end() ? std::optional<ByteView>(record->data) : std::nullopt;
+  return record != group->records.end() ? std::optional<ByteView>(*record->data) : std::nullopt;
 }
 
 std::span<const StoredRecord> RecordStore::list_records(AccountId owner_id) const {
@@ -46,7 +46,7 @@ void RecordStore::store_record(RecordId id, std::optional<Bytes> data) {
     position = records.erase(position);
   }
   if (data) {
-    update_totals(id.owner_id, *records.insert(position, {id.key, std::move(*data)}), 1);
+    update_totals(id.owner_id, *records.insert(position, {id.key, std::make_shared<const Bytes>(std::move(*data))}), 1);
   } else if (records.empty()) {
     groups.erase(get_group_id(id));
   }
@@ -57,12 +57,12 @@ void RecordStore::store_record(RecordId id, std::optional<Bytes> data) {
 
 void RecordStore::update_totals(AccountId owner_id, const StoredRecord& record, int sign) {
   const auto factor = static_cast<std::uint64_t>(sign);
-  const std::uint64_t data_hash = hash_bytes(record.data);
+  const std::uint64_t data_hash = hash_bytes(*record.data);
   hash_ += factor *
-           extend_hash(extend_hash(extend_hash(extend_hash(0, owner_id), record.key), record.data.size()), data_hash);
+           extend_hash(extend_hash(extend_hash(extend_hash(0, owner_id), record.key), record.data->size()), data_hash);
   format_8_hash_ += factor * extend_hash(hash_record(record.key, data_hash), owner_id);
   record_count_ += factor;
-  data_size_ += factor * record.data.size();
+  data_size_ += factor * record.data->size();
 }
 
 void RecordStore::save(WireWriter& writer) const {
@@ -84,8 +84,8 @@ bool RecordStore::load_part(WireReader& reader) {
               std::ranges::adjacent_find(records, std::greater_equal{}, &StoredRecord::key) == records.end(),
           "the snapshot's records of id={} are repeated, unordered or too many", group.id);
       for (const StoredRecord& record : records) {
-        check_invariant(record.data.size() <= record_size_max, "the snapshot has a record of size={}",
-                        record.data.size());
+        check_invariant(record.data->size() <= record_size_max, "the snapshot has a record of size={}",
+                        record.data->size());
         update_totals(is_owned ? group.id : 0, record, 1);
       }
       groups.insert(std::move(group));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "logic/state/snapshot_table.h"
 #include "twinrender/entity.h"
 
@@ -7,9 +9,19 @@ namespace twinrender {
 
 struct StoredRecord {
   RecordKey key = 0;
-  Bytes data;
+  /// Never null. A snapshot in progress shares it.
+  std::shared_ptr<const Bytes> data;
 
-  static void visit_fields(auto& self, auto& visit) { visit(self.key, self.data); }
+  template <typename Self>
+  static void visit_fields(Self& self, auto& visit) {
+    if constexpr (std::is_const_v<Self>) {
+      visit(self.key, *self.data);
+    } else {
+      const auto loaded_data = std::make_shared<Bytes>();
+      visit(self.key, *loaded_data);
+      self.data = loaded_data;
+    }
+  }
 };
 
 struct RecordId {
@@ -57,6 +69,7 @@ class RecordStore {
     std::uint64_t version = 1;          ///< Local to this process.
 
     static void visit_fields(auto& self, auto& visit) { visit(self.id, self.records); }
+    static constexpr bool is_copy_shallow = true;
   };
 
   [[nodiscard]] const RecordGroup* find_group(RecordId id) const;

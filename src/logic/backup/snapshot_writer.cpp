@@ -1,6 +1,23 @@
 #include "logic/backup/snapshot_writer.h"
 
 namespace twinrender {
+namespace {
+
+/// Each table takes 48 parts however small it is. While an operator waits, an entry appends at least this many bytes.
+constexpr std::size_t urgent_part_size_min = 256U << 10U;
+
+}  // namespace
+
+bool SnapshotWriter::append_parts(Bytes& output) {
+  const bool is_backup = target_ == Target::backup;
+  const std::size_t end_size = output.size() + (is_backup || is_backup_requested_ ? urgent_part_size_min : 0);
+  for (std::size_t size = output.size(); !state_.append_snapshot_part(output, is_backup); size = output.size()) {
+    if (output.size() == size || output.size() >= end_size) {
+      return false;
+    }
+  }
+  return true;
+}
 
 bool SnapshotWriter::append_log_snapshot_part(Bytes& output) {
   if (!has_log_snapshot_) {
@@ -12,7 +29,7 @@ bool SnapshotWriter::append_log_snapshot_part(Bytes& output) {
     target_ = Target::log;
   }
   if (target_ == Target::log) {
-    target_ = state_.append_snapshot_part(output) ? Target::none : Target::log;
+    target_ = append_parts(output) ? Target::none : Target::log;
     // The next entry finds the state free, so that back-to-back snapshots do not starve a backup.
     return false;
   }
@@ -67,7 +84,7 @@ void SnapshotWriter::advance_backup() {
   }
   if (target_ == Target::backup) {
     part_.clear();
-    target_ = state_.append_snapshot_part(part_, true) ? Target::none : Target::backup;
+    target_ = append_parts(part_) ? Target::none : Target::backup;
     backup_.value().snapshot.append_bytes(part_);
   }
 }

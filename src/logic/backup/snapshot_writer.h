@@ -45,6 +45,8 @@ class SnapshotWriter {
 
   /// A node that replays its log or is outvoted confirms no state, so it must start at a checkpoint.
   [[nodiscard]] bool is_state_verifiable() const;
+  /// Appends one entry's share of the snapshot for target_. Returns true after the last part.
+  [[nodiscard]] bool append_parts(Bytes& output);
   void start_verification(Verification& verification);
 
   LogicState& state_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <deque>
 
 #include "logic/byte_rope.h"
 #include "logic/state/id_table.h"
@@ -12,7 +13,8 @@ namespace twinrender {
 inline constexpr std::size_t snapshot_part_size_max = std::size_t{1} << 20U;
 
 /// An IdTable that can be serialized in parts while it changes. The parts hold the records as of start_snapshot(),
-/// because a record that is not saved yet is saved just before its first change.
+/// because a record that is not saved yet is saved just before its first change. If Record has a member
+/// is_copy_shallow, the table keeps a copy instead, and saves it in a later part.
 ///
 /// The encoding is the record count (u32), and then each record's index (u32) and value, in any order.
 template <typename Record>
@@ -55,7 +57,7 @@ class SnapshotTable : private IdTable<Record> {
   void save(WireWriter& writer) const {
     writer(get_record_count());
     for (std::uint32_t index = 0; index < get_record_count(); ++index) {
-      write_record(writer, index);
+      write_record(writer, index, get_records()[index]);
     }
   }
 
@@ -63,6 +65,7 @@ class SnapshotTable : private IdTable<Record> {
   void start_snapshot(Bytes header = {}) {
     WireWriter{header}(get_record_count());
     early_bytes_ = std::move(header);
+    early_copies_.clear();
     is_saved_.assign(get_record_count(), false);
     early_offset_ = next_index_ = 0;
   }
@@ -78,11 +81,14 @@ class SnapshotTable : private IdTable<Record> {
     if (early_offset_ < early_bytes_.size()) {
       return false;
     }
+    for (WireWriter writer(output); !early_copies_.empty() && output.size() < end_size; early_copies_.pop_front()) {
+      write_record(writer, early_copies_.front().first, early_copies_.front().second);
+    }
     for (const std::size_t end_index = std::min(next_index_ + record_count, is_saved_.size());
          next_index_ < end_index && output.size() < end_size; ++next_index_) {
       save_once(next_index_, output);
     }
-    if (next_index_ < is_saved_.size()) {
+    if (next_index_ < is_saved_.size() || !early_copies_.empty()) {
       return false;
     }
     is_saved_.clear();
@@ -122,7 +128,13 @@ class SnapshotTable : private IdTable<Record> {
   [[nodiscard]] std::uint32_t get_record_count() const { return get_records().size(); }
 
   void save_early(std::size_t index) {
-    if (index < is_saved_.size() && !is_saved_[index]) {
+    if (index >= is_saved_.size() || is_saved_[index]) {
+      return;
+    }
+    if constexpr (requires { Record::is_copy_shallow; }) {
+      is_saved_[index] = true;
+      early_copies_.emplace_back(index, get_records()[index]);
+    } else {
       early_record_.clear();
       save_once(index, early_record_);
       early_bytes_.append_bytes(early_record_);
@@ -133,16 +145,16 @@ class SnapshotTable : private IdTable<Record> {
     if (!is_saved_[index]) {
       is_saved_[index] = true;
       WireWriter writer(output);
-      write_record(writer, index);
+      write_record(writer, index, get_records()[index]);
     }
   }
 
-  void write_record(WireWriter& writer, std::uint32_t index) const {
+  static void write_record(WireWriter& writer, std::uint32_t index, const Record& record) {
     writer(index);
     if constexpr (is_raw) {
-      writer.write_raw(&get_records()[index], sizeof(Record));
+      writer.write_raw(&record, sizeof record);
     } else {
-      writer(get_records()[index]);
+      writer(record);
     }
   }
 
@@ -162,7 +174,8 @@ class SnapshotTable : private IdTable<Record> {
   /// The header and the records that were saved before a change. The parts so far hold it up to early_offset_.
   ByteRope early_bytes_;
   std::size_t early_offset_ = 0;
-  Bytes early_record_;  ///< A buffer of save_early().
+  std::deque<std::pair<std::uint32_t, Record>> early_copies_;  ///< With their indexes.
+  Bytes early_record_;                                         ///< A buffer of save_early().
   TableLoader<Record> loader_;
 };
 
