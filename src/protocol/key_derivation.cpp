@@ -22,7 +22,7 @@ SecretKey compute_keyed_hash(const SecretKey& secret, std::uint8_t padding, Byte
 }  // namespace
 
 SecretKey compute_mask(const SecretKey& secret, std::span<const std::uint8_t, 16> sample) {
-  return compute_sha256({secret, sample});
+  return compute_single_block_sha256(secret, sample);
 }
 
 SecretKey expand_key(const SecretKey& secret, ByteView info) {

@@ -18,6 +18,10 @@ SecretKey compute_sha256(std::initializer_list<ByteView> parts) {
   return hash;
 }
 
+SecretKey compute_single_block_sha256(const SecretKey& secret, std::span<const std::uint8_t, 16> sample) {
+  return compute_sha256({secret, sample});
+}
+
 void erase_secret(MutableByteView secret) {
   // Neither BearSSL nor C++20 has such a function.
   for (volatile std::uint8_t& byte : secret) {
