@@ -150,7 +150,10 @@ std::unique_ptr<RendererExecutor> RendererThreads::start_thread(std::unique_ptr<
 }
 
 void RendererThreads::reload_memory() {
-  state_->reload_memory();
+  // Only a RendererPool reads the result.
+  if (state_->game && !state_->game->get_profile().has_inline_renderers) {
+    state_->reload_memory();
+  }
 }
 
 HostMemory RendererThreads::get_memory() const {

@@ -18,7 +18,7 @@ class RendererThreads {
 
   /// See EdgeHost::start_renderer().
   [[nodiscard]] std::unique_ptr<RendererExecutor> start_thread(std::unique_ptr<RendererDriver> driver);
-  /// Measures the memory again, as each load does at its end. It may block.
+  /// Measures the memory again, as each load does at its end. It may block. With inline renderers it does nothing.
   void reload_memory();
   [[nodiscard]] HostMemory get_memory() const;
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <netinet/udp.h>
 
+#include "creatures/creatures_game.h"
 #include "runtime/address_text.h"
 
 namespace twinrender {
@@ -29,6 +30,14 @@ TEST(HostMonitor, counts_the_send_queue_of_the_gateway) {
   monitor.set_gateway(gateway);
   EXPECT_EQ(monitor.take_sample().queued_byte_count, queued_byte_count);
   EXPECT_EQ(monitor.measure_send_queue(0), queued_byte_count);
+}
+
+TEST(HostMonitor, does_not_measure_memory_for_inline_renderers) {
+  EdgeConfig config;
+  config.egress_mbit_per_s = 1000;
+  HostMonitor monitor(config, create_creatures_game());
+  monitor.reload_limits();
+  EXPECT_EQ(monitor.get_memory().resident_bytes, 0);
 }
 
 }  // namespace
