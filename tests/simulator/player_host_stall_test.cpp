@@ -1,5 +1,6 @@
 // A stall of the load generator's host must not change what its clients ask of the edges, nor hide a late edge.
 #include "faults/stolen_slices.h"
+#include "support/known_issue.h"
 #include "support/simulated_street.h"
 
 namespace twinrender {
@@ -97,6 +98,14 @@ INSTANTIATE_TEST_SUITE_P(Patterns, PlayerHostStall,
                                          StallPattern{"stalls_of_100_ms", {{}, {}, start_s, end_s, 10, 100, 100}},
                                          StallPattern{"stalls_of_200_ms", {{}, {}, start_s, end_s, 20, 200, 200}, 200}),
                          [](const auto& pattern) { return pattern.param.name; });
+
+TEST(PlayerHostStallKnownIssue, a_lost_frame_is_resent_in_time) {
+  Scenario scenario = create_scenario();
+  scenario.link.loss_percent = 0.2;
+  const std::uint64_t expected_count = play_scenario(scenario, std::nullopt).missed_refresh_count;
+  const StallResult stalled = play_scenario(scenario, HostSlowdown{{}, {}, start_s, end_s, 60, 10, 40});
+  EXPECT_KNOWN_FAILURE(EXPECT_LE(stalled.missed_refresh_count, expected_count));
+}
 
 }  // namespace
 }  // namespace twinrender
