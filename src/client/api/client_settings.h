@@ -14,10 +14,25 @@ namespace twinrender {
 
 inline constexpr Duration latency_budget_max = 200ms;
 
+/// What a player does once its server's frames are late, but still in time. See journal/degrading-hosts.md.
+enum class SlowdownPolicy : std::uint8_t {
+  /// Relies on the playout delay, and leaves a server that keeps stalling or losing frames.
+  stay,
+  /// Keeps a twin on a healthy server, and switches to it through the gate when the source's next frame is missing.
+  /// Where a host's CPU time falls to a tenth within 12 s, it misses 0.005% of the refreshes instead of 2%. It is off
+  /// because most slowdowns pass, and their twins add traffic and frozen handovers. Turn it on where hosts have spare
+  /// capacity, and missed refreshes matter more than the handovers' freeze.
+  standby,
+  /// Hands over to a healthy server at once. No handover freezes on such a host, but slowdowns that pass move its
+  /// players to farther sites and overload those, so it is off. Turn it on where slowdowns are rare and last.
+  leave,
+};
+
 /// The behavior that a scenario or an application may tune.
 struct ClientTuning {
   HandoverStrategy strategy = HandoverStrategy::gated;
   SelectionPolicy selection_policy = SelectionPolicy::predictive;
+  SlowdownPolicy slowdown_policy = SlowdownPolicy::stay;
   SimilarityThresholds thresholds;
   /// Replace thresholds if the codec is lossy.
   SignatureThresholds signature_thresholds;

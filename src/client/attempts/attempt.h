@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/attempts/margin_monitor.h"
 #include "client/gate/similarity_gate.h"
 #include "client/session/client_context.h"
 #include "client/sites/probe_scheduler.h"
@@ -30,6 +31,13 @@ struct Attempt {
   TimePoint start_time;
   AttemptSummary summary;
   TwinComparison comparison;
+  /// The twin passes the gate like any other, but is displayed only if it has a frame that the source lacks. Like a
+  /// hedge, it is reported as a cancelled recovery if it is not needed.
+  bool is_standby = false;
+  /// The start of the wait for the gate, which a standby renews while it matches.
+  TimePoint matching_start_time = start_time;
+  TimePoint review_time = distant_past;  ///< When a standby is next compared with the player's other options.
+  MarginMonitor margin;                  ///< Of the twin.
   /// The twin's timely frames since the source was last healthy.
   int timely_frame_count = 0;
   /// Set by the first status in which the twin's renderer loads or warms up.

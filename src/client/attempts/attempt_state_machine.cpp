@@ -109,10 +109,16 @@ bool AttemptStateMachine::handle_stream_datagram(TimePoint now, StreamEpoch stre
   }
   const bool had_renderer_failed = has_renderer_failed(*stream);
   const Tick decoded_tick = stream->get_feedback().decoded_tick;
+  const Tick newest_tick = stream->get_newest_tick();
   if (!context_.handle_datagram(now, *stream, datagram, stream == get_twin() && !is_replacing_source())) {
     return false;
   }
   receive_time_ = now;
+  if (context_.settings.tuning.slowdown_policy != SlowdownPolicy::stay && stream->get_newest_tick() > newest_tick) {
+    const Duration edge_delay = stream->find_arrival(stream->get_newest_tick()).value_or(FrameArrival{}).edge_delay;
+    (stream == source_.get() ? margin_ : attempt_->margin)
+        .record_delay(now, edge_delay + context_.link.get_estimate().excess_delay);
+  }
   if (stream == get_twin() && get_timely_tick(context_.timeline, *stream) > decoded_tick) {
     record_twin_frame(now);
   }
@@ -247,7 +253,10 @@ void AttemptStateMachine::advance_from(TimePoint now, Idle& state) {
     return;
   }
   state.deadline = std::min(now + selection_interval, reporter_.get_deadline());
-  if (const std::optional<HandoverPlan> plan = planner_.plan_handover(now, get_handover_conditions(now))) {
+  const HandoverConditions conditions = get_handover_conditions(now);
+  std::optional<HandoverPlan> plan = planner_.plan_handover(now, conditions);
+  plan = plan ? plan : planner_.plan_precaution(now, conditions);
+  if (plan) {
     state_ = Probing{
         now + attempt_timeout, *plan,
         DestinationProbe(now, context_.selector, plan->site_position, context_.settings.credentials.token.session_id,
@@ -267,6 +276,7 @@ HandoverConditions AttemptStateMachine::get_handover_conditions(TimePoint now) c
           .drain_remaining_time = status.drain_remaining_ms * 1ms,
           .stall_sum = stall_sum,
           .is_feed_slow = source_->has_slow_feed() && !detector_.is_lag_shared(now),
+          .is_at_risk = margin_.is_at_risk(now),
           .can_carry_twin = context_.rate.get_budget().can_carry_twin,
           .is_display_paused = is_display_paused(now),
           .is_settling = reporter_.get_settling_kind().has_value()};
@@ -291,8 +301,10 @@ void AttemptStateMachine::advance_from(TimePoint now, Probing& state) {
     }
   } else if (const Candidate* destination = state.probe.choose_destination(now, context_.selector)) {
     const Duration stall_sum = get_handover_conditions(now).stall_sum;
-    if (state.plan.departure == Departure::none && is_starved(get_delay_sum(*destination->status), stall_sum) &&
-        now - context_.selector.get_departure_time(now, state.plan.site_position) < damping_window) {
+    if (state.plan.is_precaution) {
+      take_precaution(now, *destination);
+    } else if (state.plan.departure == Departure::none && is_starved(get_delay_sum(*destination->status), stall_sum) &&
+               now - context_.selector.get_departure_time(now, state.plan.site_position) < damping_window) {
       // A starved server whose players have left loses no frames, so only they know that it is slow.
       context_.selector.record_lateness(now, destination->site.id, lateness_max_ms);
       state_ = Idle{now + selection_interval};
@@ -311,6 +323,19 @@ void AttemptStateMachine::advance_from(TimePoint now, Probing& state) {
   } else {
     // When all nearby servers are slow, their players must not add many probes to their load.
     state_ = Idle{now + (state.plan.departure == Departure::evacuation ? status_lifetime : selection_interval)};
+  }
+}
+
+void AttemptStateMachine::take_precaution(TimePoint now, const Candidate& destination) {
+  const HandoverConditions conditions = get_handover_conditions(now);
+  const Duration delay_sum = std::max<Duration>(conditions.stall_sum, conditions.lateness_ms * 1ms);
+  if (lateness_ratio_min * get_delay_sum(*destination.status) < delay_sum && destination.status->join_spare_count > 0) {
+    start_attempt(now, AttemptKind::handover, destination);
+    attempt_->summary.reason = AttemptReason::source_slow;
+    attempt_->is_standby = context_.settings.tuning.slowdown_policy == SlowdownPolicy::standby;
+  } else {
+    context_.selector.record_stalling(now, destination.site.id);
+    state_ = Idle{now + selection_interval};
   }
 }
 
@@ -346,9 +371,35 @@ void AttemptStateMachine::advance_from(TimePoint now, Matching& state) {
     fail_attempt(now, AttemptReason::link_congested);
   } else if (now - attempt_->start_time > lossy_twin_timeout && is_twin_lossy()) {
     fail_attempt(now, AttemptReason::twin_lossy);
+  } else if (attempt_->is_standby && now >= attempt_->review_time) {
+    review_standby(now);
   } else if (!try_await_twin(now, recovery_deadline, state.deadline)) {
     fail_attempt(now, attempt_->comparison.gate.get_last_scores() ? AttemptReason::similarity_below_threshold
                                                                   : AttemptReason::twin_late);
+  }
+}
+
+void AttemptStateMachine::review_standby(TimePoint now) {
+  attempt_->review_time = now + selection_interval;
+  if (attempt_->comparison.gate.get_match_count() >= required_match_count) {
+    attempt_->matching_start_time = now;
+    enter_twin_state(now);
+  }
+  const HandoverConditions conditions = get_handover_conditions(now);
+  const Stream& twin = *attempt_->twin;
+  const bool is_twin_unfit =
+      twin.get_status().pressure > 0 || twin.get_status().should_leave || attempt_->margin.is_at_risk(now);
+  const std::optional<SiteDescriptor> closer_site =
+      context_.selector.propose_handover(now, Departure::none, conditions.lateness_ms);
+  const bool is_twin_closer = closer_site && closer_site->position == attempt_->destination.site.position;
+  const bool should_leave =
+      planner_.get_departure(now, conditions) != Departure::none ||
+      (is_starved(conditions.stall_sum) && context_.selector.are_siblings(source_->get_site().id, twin.get_site().id));
+  if (!is_twin_unfit && (is_twin_closer || should_leave)) {
+    attempt_->is_standby = false;
+    attempt_->summary.reason = is_twin_closer ? AttemptReason::closer_site : AttemptReason::source_slow;
+  } else if (is_twin_unfit || closer_site || conditions.is_display_paused || !conditions.is_at_risk) {
+    fail_attempt(now, AttemptReason::source_returned);
   }
 }
 
@@ -563,7 +614,7 @@ void AttemptStateMachine::enter_twin_state(TimePoint now) {
   if (is_replacing_source()) {
     state_ = Replacing{now + get_replacement_timeout(now)};
   } else {
-    state_ = Matching{attempt_->start_time + matching_timeout};
+    state_ = Matching{attempt_->matching_start_time + matching_timeout};
   }
 }
 
@@ -672,6 +723,9 @@ AttemptSummary AttemptStateMachine::summarize_attempt(TimePoint end_time, Attemp
 void AttemptStateMachine::fail_attempt(TimePoint now, AttemptReason reason, std::optional<Duration> refusal_delay) {
   AttemptSummary summary = summarize_attempt(now, attempt_->get_failure_outcome());
   summary.reason = reason;
+  if (attempt_->is_standby && reason == AttemptReason::source_returned) {
+    summary.kind = AttemptKind::recovery;
+  }
   if (reason == AttemptReason::similarity_below_threshold) {
     summary.gate_failure = attempt_->comparison.gate.get_last_failure();
   }
@@ -732,6 +786,7 @@ void AttemptStateMachine::switch_to_twin(TimePoint now, TimePoint display_time, 
   state_ = Idle{};
   search_.reset();
   detector_.reset_source();
+  margin_ = attempt->margin;
   health_ = SourceHealth::healthy;
 }
 

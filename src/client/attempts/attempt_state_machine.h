@@ -72,6 +72,8 @@ class AttemptStateMachine {
   }
   /// True if an attempt runs whose first frame is displayed without the similarity gate.
   [[nodiscard]] bool is_replacing_source() const;
+  /// See Attempt::is_standby.
+  [[nodiscard]] bool has_standby() const { return attempt_ && attempt_->is_standby; }
   /// True if the twin must skip its warm-up, since the source has failed or is about to. Requires a twin.
   [[nodiscard]] bool is_twin_urgent() const;
   /// True from shortly before the window in which a freeze counts against a handover or a recovery, until its end.
@@ -121,6 +123,10 @@ class AttemptStateMachine {
   void advance_from(TimePoint now, attempt_state::Replacing& state);
   void advance_from(TimePoint /*now*/, attempt_state::Closed& /*state*/) {}
 
+  /// Asks destination for a twin if it is far less late than the source. Ends the lifetime of the Probing state.
+  void take_precaution(TimePoint now, const Candidate& destination);
+  /// Keeps the standby twin, makes it that of an ordinary handover, or releases it.
+  void review_standby(TimePoint now);
   [[nodiscard]] SearchCriteria get_search_criteria(TimePoint now) const;
   void start_replacement(TimePoint now);
   /// It has no effect after the first attach request.
@@ -167,6 +173,7 @@ class AttemptStateMachine {
   std::unique_ptr<SiteSearch> search_;
   HandoverPlanner planner_{context_.selector};
   FailureDetector detector_;
+  MarginMonitor margin_;  ///< Of the source.
   WitnessQueueMonitor witness_queues_;
   ReplacementBackoff replacement_backoff_;
   SourceHealth health_ = SourceHealth::silent;

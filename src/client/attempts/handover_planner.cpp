@@ -53,6 +53,17 @@ bool HandoverPlanner::try_confirm_sibling(TimePoint now, bool is_sibling_healthy
   return should_start;
 }
 
+std::optional<HandoverPlan> HandoverPlanner::plan_precaution(TimePoint now, const HandoverConditions& conditions) {
+  // Only the radio can have delayed the frames of a server that states no lateness.
+  if (!conditions.is_at_risk || conditions.lateness_ms == 0 || now < precaution_time_ || conditions.is_settling ||
+      conditions.is_display_paused || !conditions.can_carry_twin || get_departure(now, conditions) != Departure::none) {
+    return std::nullopt;
+  }
+  precaution_time_ = now + 2 * selection_interval;
+  const std::optional<HandoverPlan> plan = find_destination(now, Departure::evacuation, lateness_max_ms);
+  return plan ? std::optional(HandoverPlan{.site_position = plan->site_position, .is_precaution = true}) : std::nullopt;
+}
+
 std::optional<HandoverPlan> HandoverPlanner::plan_handover(TimePoint now, const HandoverConditions& conditions) {
   follow_drain_deadline(now, conditions);
   const Departure departure = get_departure(now, conditions);

@@ -16,6 +16,8 @@ class SimilarityGate {
   /// Returns ComparisonSettings::motion_radius. It falls to 0 late in an attempt, since an object that has stayed
   /// beside a block for so long is unlikely to enter it during the blend.
   [[nodiscard]] std::size_t get_motion_radius() const;
+  /// Keeps get_motion_radius() at its maximum, for a twin that has no deadline to meet.
+  void reset_motion_radius() { first_matched_tick_.reset(); }
   /// Counts the displayed source frame of tick and the twin's, which met the same deadline. Pairs up to tick_step_max
   /// apart are consecutive. An inconclusive pair continues the run, but does not count.
   void add_pair(Tick tick, ComparisonResult result, Tick tick_step_max = 1);

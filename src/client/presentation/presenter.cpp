@@ -222,7 +222,10 @@ void Presenter::compare_pending_pair(const UnlockedRunner& run_unlocked) {
   if (context_.decoders.get_properties().needs_signatures()) {
     settings.thresholds = tuning.signature_thresholds;
   }
-  const bool needs_transition = find_gate()->needs_transition();
+  // A transition costs as much as twenty comparisons, and a standby needs one only just before its switch.
+  const bool needs_transition =
+      find_gate()->needs_transition() &&
+      (!attempts_.has_standby() || !attempts_.get_source()->find_arrival(pair.source->header.tick + 2));
   const std::vector<DecodedFramePointer> later_frames = attempts_.get_twin()->get_decode_queue()->get_frames();
   ComparisonResult result;
   run_unlocked([&] { result = compare_pair(settings, *pair.source, *pair.twin, needs_transition, later_frames); });
@@ -231,6 +234,9 @@ void Presenter::compare_pending_pair(const UnlockedRunner& run_unlocked) {
     return;
   }
   const std::optional<SimilarityScores> scores = result.scores;
+  if (attempts_.has_standby()) {
+    gate->reset_motion_radius();
+  }
   gate->add_pair(pair.source->header.tick, std::move(result), pair.tick_step);
   if (observer_) {
     observer_({.tick = pair.source->header.tick,
@@ -272,6 +278,15 @@ bool Presenter::is_twin_at_risk(TimePoint now) const {
          is_path_on_probation(now, *attempts_.get_source(), twin, context_.playout.get_timing());
 }
 
+bool Presenter::should_switch(TimePoint now, Tick due_tick, bool has_source_frame) const {
+  // The gate may fail on the last pair before a gap, so a standby also takes the one before.
+  const bool is_source_behind = attempts_.has_standby() && !attempts_.get_source()->find_arrival(due_tick + 1) &&
+                                attempts_.get_twin()->get_newest_tick() > due_tick;
+  // No risk of a twin with a sound path outweighs a refresh that the source is about to miss.
+  return !has_source_frame || is_source_behind ? !attempts_.is_twin_lossy()
+                                               : !attempts_.has_standby() && !is_twin_at_risk(now);
+}
+
 DecodedFramePointer Presenter::try_switch(TimePoint now, TimePoint display_time, Tick due_tick) {
   DecodedFramePointer frame = find_displayable_frame(attempts_.get_displayable_twin(now), due_tick);
   if (frame == nullptr) {
@@ -284,9 +299,7 @@ DecodedFramePointer Presenter::try_switch(TimePoint now, TimePoint display_time,
     gate.compare_state(source_frame->header, frame->header);
   }
   const HandoverStrategy strategy = context_.settings.tuning.strategy;
-  // No risk of the twin outweighs a refresh that the source is about to miss.
-  const bool is_switch_due =
-      is_replacing || (source_frame == nullptr ? !attempts_.is_twin_lossy() : !is_twin_at_risk(now));
+  const bool is_switch_due = is_replacing || should_switch(now, due_tick, source_frame != nullptr);
   const bool has_passed_gate = gate.is_open(displayed_tick_) && frame->header.tick == due_tick && is_switch_due;
   const bool may_bypass_gate = (is_replacing && !gate.get_divergent_tick()) || strategy == HandoverStrategy::ungated;
   // A twin that its edge may still drop is better than a lost source.

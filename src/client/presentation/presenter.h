@@ -68,6 +68,8 @@ class Presenter {
   [[nodiscard]] DecodedFramePointer find_displayable_frame(const Stream* stream, Tick due_tick) const;
   /// True if a switch could miss refreshes that the source would not. Requires both streams.
   [[nodiscard]] bool is_twin_at_risk(TimePoint now) const;
+  /// True if a twin that has passed the gate replaces the source at the refresh of due_tick. Requires both streams.
+  [[nodiscard]] bool should_switch(TimePoint now, Tick due_tick, bool has_source_frame) const;
   /// Returns the twin's frame if the client switches at this refresh.
   DecodedFramePointer try_switch(TimePoint now, TimePoint display_time, Tick due_tick);
   /// Returns the hard cut from the source to twin_pixels, for the comparison strategies.
