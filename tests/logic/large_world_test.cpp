@@ -4,12 +4,18 @@
 
 #include "logic/backup/restore_loader.h"
 #include "logic/backup/snapshot_writer.h"
+#include "logic/state/trial_world.h"
 #include "protocol/seeded_random.h"
 #include "protocol/tick_clock.h"
+#include "support/brute_force_nearest.h"
 #include "support/logic_script.h"
 
 namespace twinrender {
 namespace {
+
+std::size_t measure_heap_size() {
+  return mallinfo2().uordblks + mallinfo2().hblkhd;
+}
 
 /// Session 1 creates entity_count entities with its avatar. Each input then moves, removes or creates some, with
 /// timers.
@@ -185,7 +191,6 @@ TEST(LargeSnapshot, change_of_an_account_does_not_copy_its_other_records) {
     }
   }
   const std::uint64_t expected_hash = store.get_hash(tick_entry_version);
-  const auto measure_heap_size = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
   store.start_snapshot();
   const std::size_t start_size = measure_heap_size();
   for (AccountId id = 1; id <= account_count; ++id) {
@@ -229,6 +234,61 @@ TEST(LargeRestore, timers_keep_their_remaining_time_from_format_9_on) {
     EXPECT_EQ(script.state.get_hash(), hash);
     EXPECT_EQ(count_remaining_ticks(), version == 9 ? tick_count : TickCount{1});
   }
+}
+
+TEST(TrialWorld, shows_what_a_real_world_would_and_changes_no_store) {
+  for (const int first_query_step : {0, 500, 2000}) {
+    LargeWorld base(300);
+    LargeWorld real(300);
+    EntityStore& real_entities = const_cast<EntityStore&>(real.state.get_entities());
+    real_entities.begin_tick(real.state.get_tick() + 1);
+    const Bytes snapshot = base.state.save_snapshot();
+    TrialWorld trial(base.state.get_entities(), base.state.get_backend(), base.game.get_profile().view_range_cm);
+    EXPECT_THROW(trial.put_entity({.id = 2}), std::invalid_argument);
+    SeededRandom random(1);
+    for (int step = 0; step < 1000; ++step) {
+      const Entity entity{.id = game_entity_bit | random() % 400,
+                          .position = {static_cast<std::int32_t>(random() % 30'000), 0}};
+      ASSERT_EQ(copy_entities(step >= first_query_step ? trial.find_nearest(entity.position, 5000, 3)
+                                                       : real_entities.find_nearest(entity.position, 5000, 3)),
+                copy_entities(real_entities.find_nearest(entity.position, 5000, 3)));
+      ASSERT_EQ(trial.find_nearest_at_tick_start(entity.position, 5000, 1).at(0).id,
+                real_entities.find_nearest_at_tick_start({entity.position, 5000, 1}).at(0).id);
+      if (random() % 3 == 0) {
+        trial.remove_entity(entity.id);
+        real_entities.remove_entity(entity.id);
+      } else {
+        trial.put_entity(entity);
+        real_entities.put_entity(entity);
+      }
+    }
+    ASSERT_EQ(trial.list_entity_ids(), real_entities.list_entity_ids());
+    for (const EntityId id : trial.list_entity_ids()) {
+      ASSERT_EQ(*trial.find_entity(id), *real_entities.find_entity(id));
+    }
+    EXPECT_EQ(base.state.save_snapshot(), snapshot);
+  }
+}
+
+TEST(LargeMigration, trial_copies_no_unchanged_entity) {
+  struct NextGame final : MarkerGame {
+    [[nodiscard]] std::uint32_t get_rules_version() const override { return 2; }
+    [[nodiscard]] const GameLogic* get_previous_rules() const override { return previous_rules; }
+    void migrate_state(World& /*world*/, std::span<const EntityId> /*ids*/) const override {
+      heap_size = measure_heap_size();
+    }
+
+    const GameLogic* previous_rules = nullptr;
+    mutable std::size_t heap_size = 0;
+  } game;
+  constexpr std::size_t entity_count = 500'000;
+  const LargeWorld world(entity_count);
+  game.previous_rules = &world.game;
+  LogicState state(game.get_profile(), game);
+  state.restore_snapshot(world.state.save_snapshot());
+  const std::size_t start_size = measure_heap_size();
+  ASSERT_TRUE(state.try_migration());
+  EXPECT_LT(game.heap_size, start_size + entity_count * sizeof(Entity));
 }
 
 TEST(LargeSnapshot, log_snapshot_waits_for_a_backup_instead_of_finishing_it_at_once) {

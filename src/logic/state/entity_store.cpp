@@ -1,5 +1,7 @@
 #include "logic/state/entity_store.h"
 
+#include <hwy/contrib/sort/vqsort.h>
+
 #include "world/cell_edits.h"
 #include "world/state_hash.h"
 
@@ -15,7 +17,7 @@ std::uint64_t hash_timer(EntityId id, Tick tick) {
 std::vector<EntityId> EntityStore::list_entity_ids() const {
   std::vector<EntityId> ids(get_entity_count());
   std::ranges::transform(entities_.get_records(), ids.begin(), &Entity::id);
-  std::ranges::sort(ids);
+  hwy::Sorter()(ids.data(), ids.size(), hwy::SortAscending());
   return ids;
 }
 

@@ -41,7 +41,7 @@ bool LogicState::try_migrate_world(RulesWorld world, RulesVersion source_version
   // The rules of this tick must not see the state of their predecessors.
   entities.discard_moves();
   if (!is_migrated) {
-    // A trial runs at a tick that this state has not reached.
+    // A conversion runs at a tick that this state has not reached.
     rule_failures_.last_tick = get_tick();
   }
   return is_migrated;

@@ -21,12 +21,4 @@ const GameLogic* RulesChain::find_rules(RulesVersion version) const {
   return rules == rules_.end() ? nullptr : rules->second;
 }
 
-void RulesChain::migrate_state(RulesWorld& world, RulesVersion source_version, RulesVersion target_version) const {
-  for (const auto& [version, rules] : rules_) {
-    if (version > source_version && version <= target_version) {
-      rules->migrate_state(world, world.get_entities().list_entity_ids());
-    }
-  }
-}
-
 }  // namespace twinrender

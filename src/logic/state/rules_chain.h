@@ -17,7 +17,14 @@ class RulesChain {
   [[nodiscard]] RulesVersion get_version_max() const { return rules_.rbegin()->first; }
   [[nodiscard]] const GameLogic* find_rules(RulesVersion version) const;
   /// Runs the migration of each version above source_version, up to target_version.
-  void migrate_state(RulesWorld& world, RulesVersion source_version, RulesVersion target_version) const;
+  void migrate_state(std::derived_from<World> auto& world, RulesVersion source_version,
+                     RulesVersion target_version) const {
+    for (const auto& [version, rules] : rules_) {
+      if (version > source_version && version <= target_version) {
+        rules->migrate_state(world, world.list_entity_ids());
+      }
+    }
+  }
 
  private:
   std::map<RulesVersion, const GameLogic*> rules_;

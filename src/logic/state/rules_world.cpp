@@ -4,10 +4,14 @@
 
 namespace twinrender {
 
+void throw_unknown_avatar(EntityId id) {
+  throw std::invalid_argument(
+      fmt::format("put_entity() got id={}, which lacks game_entity_bit and is no open session's", id));
+}
+
 void RulesWorld::put_entity(const Entity& entity) {
   if (!entities_.put_entity(entity) && format_version_ >= 9 && opening_session_id_ != SessionId(entity.id)) {
-    throw std::invalid_argument(
-        fmt::format("put_entity() got id={}, which lacks game_entity_bit and is no open session's", entity.id));
+    throw_unknown_avatar(entity.id);
   }
 }
 

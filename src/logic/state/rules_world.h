@@ -6,17 +6,14 @@
 
 namespace twinrender {
 
+/// Throws the std::invalid_argument of World::put_entity().
+[[noreturn]] void throw_unknown_avatar(EntityId id);
+
 /// The rules' view of a node's stores. Each call of the rules is one transaction.
 class RulesWorld final : public EffectWorld {
  public:
-  /// A trial reads backend, and discards its changes of it.
-  RulesWorld(EntityStore& entities, BackendState& backend, RuleFailures& failures, FormatVersion format_version,
-             bool is_trial = false)
-      : entities_(entities),
-        backend_(backend),
-        failures_(failures),
-        format_version_(format_version),
-        is_trial_(is_trial) {
+  RulesWorld(EntityStore& entities, BackendState& backend, RuleFailures& failures, FormatVersion format_version)
+      : entities_(entities), backend_(backend), failures_(failures), format_version_(format_version) {
     set_backend(backend);
   }
 
@@ -58,14 +55,11 @@ class RulesWorld final : public EffectWorld {
     return false;
   }
 
+  [[nodiscard]] std::vector<EntityId> list_entity_ids() const { return entities_.list_entity_ids(); }
   [[nodiscard]] const EntityStore& get_entities() const { return entities_; }
   [[nodiscard]] EntityStore& get_mutable_entities() { return entities_; }
   [[nodiscard]] const BackendState& get_backend() const { return backend_; }
-  void apply_effects(CallEffects effects) {
-    if (!is_trial_) {
-      effects.apply_changes(backend_, get_tick(), format_version_);
-    }
-  }
+  void apply_effects(CallEffects effects) { effects.apply_changes(backend_, get_tick(), format_version_); }
 
  private:
   void record_failure(const char* function_name, EntityId id, std::string_view message);
@@ -74,7 +68,6 @@ class RulesWorld final : public EffectWorld {
   BackendState& backend_;
   RuleFailures& failures_;
   FormatVersion format_version_;
-  bool is_trial_;
   std::optional<SessionId> opening_session_id_;
 };
 
