@@ -18,6 +18,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [Hedged recovery](hedged-recovery.md)
 - [Evacuations and drains](evacuation.md)
 - [Starved servers](starved-servers.md)
+- [Leaving or duplicating a degrading host](degrading-hosts.md)
 - [Hosts that lose CPU time](stolen-time.md)
 - [Handovers under hard conditions, on real processes](handover-matrix.md)
 
