@@ -72,6 +72,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [Slow servers](slow-servers.md)
 - [Incarnations and closes on the edge](edge-incarnations.md)
 - [Speed of the edge and the load generator](edge-speed.md)
+- [What a frame costs its host](host-cost.md)
 - [Speed of the stand-in renderer](renderer-speed.md)
 - [Event loops and connections of the node programs](node-event-loops.md)
 
