@@ -60,7 +60,7 @@ Every promise held, with a freeze p99 of 0 and a pose age p99 of 36 ms.
 | 902 | 573, 548 | 92, 95 | 892, 892 | 0, 0.013% |
 | 903 | 570, 561 | 95, 96 | 952, 951 | 0.008%, 0 |
 
-The cause is [the second worker](worker-balance.md) that an edge of 150 sessions now uses. In five simultaneous pairs a frame took 2 to 10% longer, with twice the wake-ups. The profiles show 0.8 and 1.5 µs,
+The cause is the second worker that an edge of 150 sessions now uses. In five simultaneous pairs a frame took 2 to 10% longer, with twice the wake-ups. The profiles show 0.8 and 1.5 µs,
 mostly in system calls. One thread could run both workers' passes, but a game's inline renderers would then change threads, so we did not build that. We did not trace the tap latency's 1 to 3 ms.
 
 ## What stands in the way
