@@ -15,7 +15,8 @@ constexpr Duration keepalive_interval = 2 * tick_period;
 /// falls to 0 within deferral_time.
 constexpr double ordinary_share_max = 0.75;
 constexpr Duration deferral_time = 500ms;
-/// The backlog of a stall shows no lack of capacity, so it defers nobody for this long.
+/// The backlog of a stall shows no lack of capacity, so it defers nobody for this long. That also covers the extra
+/// frames with which clients then add playout delay.
 constexpr Duration stall_recovery_time = 250ms;
 /// A deferred session still costs its updates, keepalives, resend requests and probes, about half as much as its
 /// frames. Once its frame is this long past its deadline, it is throttled, which ends them.
@@ -61,7 +62,7 @@ void FrameQueue::prioritize_frames(TimePoint now) {
     }
     if (entry.send_time < now - starvation_time) {
       frame.urgency = FrameUrgency::starved;
-    } else if (has_just_switched || entry.frame.role == StreamRole::handing_over) {
+    } else if ((has_just_switched || entry.frame.role == StreamRole::handing_over) && now >= deferral_start_time_) {
       frame = {FrameUrgency::handover, entry.admission_rank, frame.index};
     } else if (entry.frame.is_rate_limited && now >= deferral_start_time_) {
       frame.urgency = FrameUrgency::rate_limited;
@@ -130,7 +131,7 @@ std::span<const DueFrame> FrameQueue::collect_due_frames(TimePoint now, Tick sta
     }
   }
   next_poll_time_ = has_pending_frame ? now + poll_interval_ : never;
-  stall_time_ = now - poll_time > backlog_wait_time ? now : stall_time_;
+  stall_time_ = now - poll_time > poll_interval_ ? now : stall_time_;
   if (has_backlog) {
     // The slack covers a short backlog, unless a send queue or a quota's stall takes a part of it.
     const Duration tolerated_time = expected_delay > Duration{} ? Duration{} : tick_period;

@@ -24,8 +24,8 @@ struct DueFrame {
   auto operator<=>(const DueFrame&) const = default;
 };
 
-/// Orders the due frames of one worker: by deadline, except that a backlog defers the newest sessions, which leaves
-/// the others unaffected. See journal/overload-priority.md.
+/// Orders the due frames of one worker: by deadline, except that a lasting backlog defers the newest sessions, which
+/// leaves the others unaffected. See journal/overload-priority.md.
 class FrameQueue {
  public:
   explicit FrameQueue(Duration poll_interval) : poll_interval_(poll_interval) {}
@@ -76,7 +76,7 @@ class FrameQueue {
   std::vector<Entry> entries_;
   std::vector<DueFrame> due_frames_;
   bool has_throttled_instances_ = false;
-  TimePoint stall_time_ = distant_past;    ///< When a poll was last overdue by more than a tick.
+  TimePoint stall_time_ = distant_past;    ///< When a poll was last overdue by more than poll_interval_.
   TimePoint deferral_start_time_ = never;  ///< never without a backlog.
   /// When the next poll is expected, or never if no frame is pending.
   TimePoint next_poll_time_ = never;

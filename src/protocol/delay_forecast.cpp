@@ -18,7 +18,7 @@ constexpr Duration memory_time_max = 60s;
 constexpr Duration halving_length = 2ms;
 /// Delays that follow each other more closely than this also coincide now and then, and their backlogs add up.
 constexpr Duration cluster_interval = 500ms;
-constexpr int cluster_size = 3;
+constexpr int cluster_size = 4;
 
 /// Returns the longest interval at which delays of length imply one of freezing_length per memory_time_max.
 Duration get_memory_time(Duration length) {

@@ -64,6 +64,11 @@ TEST_F(FrameOrder, follows_the_deadlines_after_a_stall) {
   EXPECT_THAT(poll_for(200ms), ElementsAre(3, 2, 1, 0));
 }
 
+TEST_F(FrameOrder, follows_the_deadlines_after_a_stall_of_a_few_milliseconds) {
+  now += poll_interval + 5ms;
+  EXPECT_THAT(poll_for(200ms), ElementsAre(3, 2, 1, 0));
+}
+
 TEST_F(FrameOrder, starts_with_starved_instances_and_handovers_and_ends_with_lowered_rates) {
   poll_for(200ms);
   std::array frames{create_frame(0), create_frame(1), create_frame(2)};

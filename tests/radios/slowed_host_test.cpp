@@ -1,4 +1,4 @@
-// Edges whose host loses CPU time in slices that are each shorter than a clean link's playout delay.
+// Hosts and paths whose stalls are each shorter than the playout delay of a clean link.
 #include "radio_fixture.h"
 
 namespace twinrender {
@@ -32,6 +32,17 @@ TEST(SlowedHost, costs_no_refresh_when_it_starts_during_handovers) {
 
 TEST(SlowedHost, costs_no_refresh_in_a_handover_onto_it) {
   expect_no_missed_refresh(run_scenario(create_slowed_ride({1}, 1, 10)));
+}
+
+TEST(SlowedHost, that_is_nearly_saturated_keeps_the_guard_while_all_players_add_playout_delay) {
+  Scenario scenario = create_street(1, 6);
+  scenario.warmup_s = 2;
+  scenario.sites[0].render_extra_cost = 90;
+  add_players(scenario, 55, 100, 100);
+  scenario.host_slowdowns = {{.site_indexes = {0}, .start_s = 3, .end_s = 6, .stolen_percent = 56}};
+  for (scenario.seed = 1; scenario.seed <= 4; ++scenario.seed) {
+    EXPECT_LE(run_scenario(scenario).get_figure("missed_refreshes_percent"), 0.05) << "seed=" << scenario.seed;
+  }
 }
 
 TEST(SlowedHost, costs_no_latency_after_it_has_recovered) {

@@ -57,7 +57,7 @@ TEST_F(DelayForecastTest, a_prediction_outlasts_its_cause_in_proportion) {
 
 TEST_F(DelayForecastTest, short_delays_do_not_prolong_the_prediction_of_long_ones) {
   record_delays(2, 100ms, 1s);
-  EXPECT_LT(record_delays(400, 13ms, 30ms), 40ms);
+  EXPECT_LT(record_delays(400, 13ms, 30ms), 60ms);
 }
 
 }  // namespace

@@ -84,7 +84,8 @@ Duration PlayoutController::choose_slack(TimePoint now, const PlayoutConditions&
       std::max(measured_delay, conditions.expected_gap <= slack_max ? conditions.expected_gap : Duration{});
   const bool needs_resends = conditions.link.has_long_bursts() && tuning_.is_retransmission_enabled;
   const Duration jitter_margin = get_jitter_margin(conditions.link);
-  const bool has_long_tail = gap > base_slack + jitter_margin || needs_resends;
+  const bool has_recurring_delays = measured_delay + gap_margin > base_slack + jitter_margin;
+  const bool has_long_tail = has_recurring_delays || gap > base_slack + jitter_margin || needs_resends;
   // A new path shows too few bursts before the switch to measure their length.
   has_overlap_burst_ = conditions.is_near_handover && tuning_.is_retransmission_enabled &&
                        (has_overlap_burst_ || (conditions.stream_count > 1 && conditions.link.has_unexplained_burst()));
@@ -104,8 +105,8 @@ Duration PlayoutController::choose_slack(TimePoint now, const PlayoutConditions&
   Duration slack{};
   if (timing_.whole_budget_time) {
     slack = slack_max;
-  } else if (timing_.has_unbounded_gaps || ((has_recent_gap || measured_delay > base_slack + jitter_margin) &&
-                                            timing_.is_path_long && !conditions.link.has_recent_queue)) {
+  } else if (timing_.has_unbounded_gaps ||
+             ((has_recent_gap || has_recurring_delays) && timing_.is_path_long && !conditions.link.has_recent_queue)) {
     // It takes seconds to tell random bursts from periodic ones, so a long path assumes them from its first gap on.
     slack =
         std::max(gap + gap_margin, base_slack + from_seconds(burst_budget_share * to_seconds(tuning_.latency_budget)));
