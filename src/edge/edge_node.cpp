@@ -225,6 +225,7 @@ EdgeStatistics EdgeNode::get_statistics() const {
       .renderer_failure_count = workers_.sum_counters(&WorkerCounters::renderer_failures),
       .feed = feed_.get_statistics(),
       .site_registration = registrar_.get_registration()};
+  statistics.limited_instance_count = counts.limited_instance_count;
   statistics.refused_player_count = handshake_server_.get_refused_player_count();
   site_admission_.fill_statistics(statistics);
   if (renderer_pool_) {

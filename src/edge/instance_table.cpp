@@ -348,6 +348,7 @@ InstanceCounts InstanceTable::count_by_role() const {
     counts.twin_count += role < StreamRole::displayed ? 1 : 0;
     counts.incoming_overlap_count += role == StreamRole::twin ? 1 : 0;
     counts.outgoing_overlap_count += role == StreamRole::handing_over ? 1 : 0;
+    counts.limited_instance_count += entry.record->get_frame_rate_max() < ticks_per_second ? 1 : 0;
     counts.stereo_instance_count += entry.record->eyes ? 1 : 0;
     counts.stalled_session_count += role >= StreamRole::displayed && entry.record->is_stalled ? 1 : 0;
   }

@@ -16,6 +16,7 @@ struct InstanceCounts {
   std::uint32_t outgoing_overlap_count = 0;
   std::uint32_t stalled_session_count = 0;
   std::uint32_t stereo_instance_count = 0;
+  std::uint32_t limited_instance_count = 0;  ///< By limit_frame_rates(), or throttled by their worker.
 };
 
 /// What the table holds of one session, relative to one incarnation.

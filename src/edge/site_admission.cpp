@@ -409,7 +409,6 @@ void SiteAdmission::fill_statistics(EdgeStatistics& statistics) const {
   statistics.capacity_limit =
       relayed_policy_.is_limited_by_placement() ? "workers" : estimator_.get_estimate().limit_name;
   statistics.capacity_limit = is_trial_running_ ? "cpu" : statistics.capacity_limit;
-  statistics.limited_instance_count = static_cast<std::uint32_t>(limited_instance_count_);
   if (const std::optional<SlowCause> cause = rating_.get_slow_cause()) {
     statistics.slow_cause = slow_cause_names[static_cast<std::size_t>(*cause)];
   }

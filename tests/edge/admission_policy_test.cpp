@@ -113,7 +113,7 @@ TEST(Reservation, uses_the_worker_with_the_most_spare_capacity) {
   }
 }
 
-TEST(Reservation, fills_each_worker_to_an_eighth_before_the_next_while_frames_are_cheap) {
+TEST(Reservation, fills_each_worker_to_72_instances_before_the_next_while_frames_are_cheap) {
   ReservationPool pool(3);
   std::vector<Reservation> reservations;
   const auto reserve_instances = [&](int count) {
@@ -125,9 +125,9 @@ TEST(Reservation, fills_each_worker_to_an_eighth_before_the_next_while_frames_ar
   for (const std::size_t worker_index : {0, 1, 2}) {
     pool.set_worker_capacity(worker_index, 601);
   }
-  EXPECT_EQ(reserve_instances(75), (std::array<std::size_t, 3>{75, 0, 0}));
-  EXPECT_EQ(reserve_instances(90), (std::array<std::size_t, 3>{75, 75, 15}));
-  EXPECT_EQ(reserve_instances(585), (std::array<std::size_t, 3>{250, 250, 250}));
+  EXPECT_EQ(reserve_instances(72), (std::array<std::size_t, 3>{72, 0, 0}));
+  EXPECT_EQ(reserve_instances(90), (std::array<std::size_t, 3>{72, 72, 18}));
+  EXPECT_EQ(reserve_instances(588), (std::array<std::size_t, 3>{250, 250, 250}));
 }
 
 TEST(Reservation, packs_the_first_instances_although_their_frames_include_the_wake_ups) {
@@ -135,7 +135,7 @@ TEST(Reservation, packs_the_first_instances_although_their_frames_include_the_wa
   constexpr double wake_ups_per_tick_cost_s = 300e-6;
   ReservationPool pool(4);
   std::vector<Reservation> reservations;
-  while (reservations.size() < 60) {
+  while (reservations.size() < 72) {
     EXPECT_EQ(reservations.emplace_back(pool.reserve_instance()).get_worker_index(), 0U);
     const double measured_cost_s = frame_cost_s + wake_ups_per_tick_cost_s / static_cast<double>(reservations.size());
     for (const std::size_t worker_index : {0, 1, 2, 3}) {

@@ -6,15 +6,18 @@
 namespace twinrender {
 namespace {
 
-/// A worker has at most this ratio of its capacity while another is empty.
-constexpr double packed_ratio_max = 1.0 / 8;
+/// With this many instances, a worker's polls add under a tenth to the cost of cheap frames, at any speed of the host.
+constexpr double packed_count_max = 72;
+/// A packed worker still carries its instances on half of a core after their cost has risen by half, as in a crowd.
+constexpr double packed_ratio_max = 1.0 / 3;
 /// At this capacity, a frame costs about as much as a wake-up.
 constexpr double cheap_frame_capacity = 256;
 
 /// The ratio falls with the cost of a frame. It has no threshold, because the frames of a worker's first instances
 /// include its wake-ups, and become cheap only if more instances follow.
 double compute_packing_limit(double capacity) {
-  return capacity * std::clamp(capacity / cheap_frame_capacity / 3, 0.0, packed_ratio_max);
+  return std::min(capacity * packed_ratio_max * std::clamp(capacity / cheap_frame_capacity, 0.0, 1.0),
+                  packed_count_max);
 }
 
 }  // namespace
