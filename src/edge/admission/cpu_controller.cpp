@@ -49,7 +49,7 @@ void CpuController::measure_capacity(TimePoint now, const LoadSample& sample) {
   estimator_.set_cores_saturated(now - backlog_time_ <= quota_period_max && edge_.has_recent_failure(now) &&
                                  edge_.is_overload_lasting() &&
                                  estimator_.get_cpu_time().get_load() > low_load_share * stated_core_count_);
-  if (had_limit && !supply_.has_limit()) {
+  if ((had_limit && !supply_.has_limit()) || supply_.get_measurement_time() >= now - sample.interval) {
     edge_.discard_capacity_history();
   }
   estimator_.record_sample(sample, supply_.is_trial_running() ? stated_core_count_ : supply_.get_allowance());

@@ -26,7 +26,7 @@ class MarginController {
   MarginController();
 
   void record_sample(TimePoint now, const LoadSample& sample, const Demand& demand);
-  /// Lets the next sample apply a higher capacity at once.
+  /// Lets the next sample apply its capacity at once, after a known change of the supply.
   void discard_capacity_history() { instance_share_.reset(); }
 
   /// True if the latest sample has a delivery failure, and another recent one has too.
