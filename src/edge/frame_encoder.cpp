@@ -17,6 +17,7 @@ void FrameEncoder::handle_update(const StreamUpdate& update) {
       update.request.tick > requested_tick_ + 1 + count_omitted_ticks(std::max<std::uint8_t>(update.frame_rate, 1));
   is_loss_expected_ = update.parity_count > 0;
   requested_tick_ = std::max(requested_tick_, update.request.tick);
+  early_tick_count_ = static_cast<std::uint8_t>(count_ticks(update.input_wait_ms * 1ms));
   signature_percent_ = update.signature_percent;
   signed_tick_ = signature_percent_ > 0 ? requested_tick_ : signed_tick_;
   has_client_surfaces_ = update.has_surfaces;
@@ -59,8 +60,10 @@ MutableByteView FrameEncoder::encode_payload(TimePoint now, FrameHeader header, 
   }
   // A blackout drops updates and frames alike, and waiting for the client to report the loss would take a round trip.
   // On a clean link, one absent update is more likely late, and an older reference enlarges the frame.
+  // A frame that precedes its deadline has time for that report.
   EncoderControl control = control_;
-  if ((std::exchange(has_missed_update_, false) || header.tick > requested_tick_ + (is_loss_expected_ ? 0 : 1)) &&
+  if ((std::exchange(has_missed_update_, false) ||
+       header.tick > requested_tick_ + early_tick_count_ + (is_loss_expected_ ? 0 : 1)) &&
       !context_.is_late(now)) {
     control.unacknowledged_tick_count_max = 0;
   }

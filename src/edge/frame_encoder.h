@@ -44,6 +44,7 @@ class FrameEncoder {
   std::unique_ptr<StreamEncoder> encoder_;
   EncoderControl control_;
   Tick requested_tick_ = 0;
+  std::uint8_t early_tick_count_ = 0;  ///< StreamUpdate::input_wait_ms in whole ticks.
   std::uint8_t signature_percent_ = 0;
   Tick signed_tick_ = 0;  ///< The last one that was requested in an overlap.
   /// Once the renderer has supplied a mask to a lossy stream, every frame of an overlap and of its blend has one.

@@ -122,7 +122,7 @@ void FramePipeline::require_input_state() {
     }
     state_tick = version->get_tick();
   }
-  schedule_.require_state_tick(state_tick);
+  schedule_.require_state_tick(state_tick, state_tick > context_.view->get_state_tick());
 }
 
 bool FramePipeline::try_submit_frame(TimePoint now, Tick tick, Duration wait_time) {
@@ -147,7 +147,7 @@ bool FramePipeline::try_submit_frame(TimePoint now, Tick tick, Duration wait_tim
   if (renderer_tick_ != 0 && !try_accept_tick()) {
     return false;
   }
-  const PoseSample& pose = schedule_.get_pose();
+  const PoseSample pose = schedule_.get_pose();
   const Tick previous_state_tick = schedule_.get_recorded_state_tick();
   schedule_.record_frame(state->state_tick);
   Scene scene = create_scene(tick, *state, *session, pose.pose);

@@ -35,6 +35,7 @@ class FramePipeline {
   /// See SecondRendering::update_lease().
   [[nodiscard]] bool can_render_again(TimePoint now) { return second_rendering_.update_lease(now); }
   void add_repeated_request(const FrameRequest& request) { schedule_.add_repeated_request(request); }
+  void record_input(InputSequence sequence) { schedule_.record_input(sequence); }
   /// Has no effect after the renderer's first live scene.
   void handle_pose_history(const PoseHistory& history);
 
@@ -64,6 +65,7 @@ class FramePipeline {
     // The tick waits for its renderer or for older sessions, and is refused shortly before it would be skipped.
     if (renderer_ && (renderer_->are_buffers_full() || is_tick_deferred) && frame.deadline != never) {
       frame.has_pose = false;
+      frame.input_wait_ms = 0;
       frame.deadline += schedule_.get_lateness_max() / 2;
     }
     return frame;

@@ -4,7 +4,10 @@ namespace twinrender {
 namespace {
 
 /// An instance stops sending this many ticks after its last update, so that a client notices a broken uplink.
-constexpr TickCount unrequested_tick_count_max = 12;
+/// It bridges as long a stall of the uplink as prediction does of the feed.
+constexpr TickCount unrequested_tick_count_max = prediction_tick_count_max;
+/// A head rarely keeps its speed for longer.
+constexpr TickCount extrapolated_tick_count_max = 6;
 /// The downlink margin of a clean link lets a frame that leaves this late still arrive in time.
 constexpr Duration lateness_max = 12ms;
 /// When the path shortens or the client asks for more margin, the deadlines advance, but the refreshes do not.
@@ -17,17 +20,38 @@ constexpr Duration update_age_max = 10s;
 /// Bounds the distance of a tick from the first one of its timeline, so that time arithmetic cannot overflow.
 constexpr TickCount timeline_tick_count_max = TickCount{1} << 32U;
 
+/// Continues the rotation of three consecutive ticks' poses for tick_count ticks. Each angle takes the smaller of its
+/// two steps, and none if they are opposite, so that neither noise nor a snap turn is continued.
+ViewPose extrapolate_pose(const ViewPose& first, const ViewPose& second, ViewPose last, TickCount tick_count) {
+  const auto step_count = static_cast<int>(std::min(tick_count, extrapolated_tick_count_max));
+  const auto extrapolate_angle = [&]<typename Angle>(Angle ViewPose::* angle) {
+    const int first_step = static_cast<std::int16_t>(second.*angle - first.*angle);
+    const int second_step = static_cast<std::int16_t>(last.*angle - second.*angle);
+    const int step = std::clamp(0, std::min(first_step, second_step), std::max(first_step, second_step));
+    last.*angle = static_cast<Angle>(last.*angle + step_count * step);
+  };
+  extrapolate_angle(&ViewPose::yaw);
+  extrapolate_angle(&ViewPose::pitch);
+  extrapolate_angle(&ViewPose::roll);
+  return last;
+}
+
 }  // namespace
 
 bool PendingFrame::is_due(TimePoint now, Tick state_tick, Duration poll_interval) const {
   if (now + poll_interval / 2 >= deadline) {
     return true;
   }
+  const bool has_timed_out = now + poll_interval / 2 + input_wait_ms * 1ms >= deadline;
+  if (!has_pose && !has_timed_out) {
+    return false;
+  }
   const TickCount missing_count = tick - std::min(tick, state_tick + state_lag);
+  const bool is_state_stalled =
+      missing_count >= stalled_state_tick_count + static_cast<TickCount>(count_ticks(deadline - now));
   // Beyond the bound on prediction there is no frame to send early, so only waiting can help.
-  return has_pose && (missing_count == 0 || (missing_count >= stalled_state_tick_count +
-                                                                  static_cast<TickCount>(count_ticks(deadline - now)) &&
-                                             tick - state_tick <= prediction_tick_count_max));
+  return missing_count == 0 || (((has_timed_out && !is_awaiting_input) || is_state_stalled) &&
+                                tick - state_tick <= prediction_tick_count_max);
 }
 
 void FrameSchedule::add_update(TimePoint now, const StreamUpdate& update, Duration poll_interval,
@@ -37,11 +61,12 @@ void FrameSchedule::add_update(TimePoint now, const StreamUpdate& update, Durati
   if (is_newer_timeline) {
     timeline_id_ = update.timeline_id;
     origin_deadline_.reset();
+    budget_extension_ = {};
     origin_tick_ = tick;
     // A correction by one refresh keeps the pending tick. A cold restart of the logic tier moves ticks far back.
     if (tick < next_tick_) {
       requests_ = {};
-      required_state_tick_ = 0;
+      required_state_ = {};
       newest_request_tick_ = 0;
     }
     if (tick < next_tick_ || next_tick_ == 0) {
@@ -53,17 +78,26 @@ void FrameSchedule::add_update(TimePoint now, const StreamUpdate& update, Durati
   }
   const Duration budget = std::clamp(update.render_budget, -render_budget_max, render_budget_max);
   downlink_margin_.add_sample(now, update.downlink_margin_ms * 1ms);
+  const Duration tick_offset = get_tick_duration(static_cast<std::int64_t>(tick - origin_tick_));
   TimePoint deadline = now + budget;
   origin_seal_deadline_ = distant_past;
   if (seal_time) {
     // A clock that comes over a slow feed is late, so it postpones no frame beyond the arrival of its update.
     const TimePoint seal_deadline = *seal_time + update.seal_budget_ms * 1ms;
     deadline = std::clamp(deadline, std::min(*seal_time - request_prediction_time_max, now), seal_deadline);
-    origin_seal_deadline_ = seal_deadline - get_tick_duration(static_cast<std::int64_t>(tick - origin_tick_));
+    origin_seal_deadline_ = seal_deadline - tick_offset;
   }
-  const TimePoint previous_deadline = origin_deadline_.has_value() ? origin_deadline_.get_value() : distant_past;
-  origin_deadline_.add_sample(now, deadline - get_tick_duration(static_cast<std::int64_t>(tick - origin_tick_)));
-  if (origin_deadline_.get_value() + poll_interval < previous_deadline) {
+  const TimePoint previous_deadline = origin_deadline_.has_value() ? get_deadline(tick) : distant_past;
+  if (tick >= newest_request_tick_) {
+    const Duration budget_end =
+        std::clamp(update.send_time, Duration::min() / 4, Duration::max() / 4) + budget - tick_offset;
+    budget_extension_ +=
+        std::clamp(budget_end - std::exchange(origin_budget_end_, budget_end), Duration{}, render_budget_max);
+    input_wait_ms_ = update.input_wait_ms;
+    is_pose_predicted_ = update.is_pose_predicted;
+  }
+  origin_deadline_.add_sample(now, deadline - tick_offset - budget_extension_);
+  if (get_deadline(tick) + poll_interval < previous_deadline) {
     advance_time_ = now;
   }
   // The tick may have been omitted at the previous frame rate just before its request arrived.
@@ -71,7 +105,7 @@ void FrameSchedule::add_update(TimePoint now, const StreamUpdate& update, Durati
     next_tick_ = std::min(next_tick_, std::max(tick, rendered_tick_ + 1));
   }
   store_request(update.request);
-  required_sequences_[tick % required_sequences_.size()] = update.required_input_sequence;
+  required_inputs_[tick % required_inputs_.size()] = {tick, update.required_input_sequence};
   state_lag_min_ = update.required_input_sequence != 0 ? update.state_lag_min : state_lag_min_;
   confirmed_tick_ =
       tick + static_cast<TickCount>(count_ticks(std::clamp(now - get_deadline(tick), Duration{}, update_age_max)));
@@ -93,7 +127,8 @@ void FrameSchedule::store_request(const FrameRequest& request) {
 }
 
 TimePoint FrameSchedule::get_deadline(Tick tick) const {
-  return origin_deadline_.get_value() + get_tick_duration(static_cast<std::int64_t>(tick - origin_tick_));
+  return origin_deadline_.get_value() + budget_extension_ +
+         get_tick_duration(static_cast<std::int64_t>(tick - origin_tick_));
 }
 
 PendingFrame FrameSchedule::get_pending_frame() const {
@@ -101,14 +136,25 @@ PendingFrame FrameSchedule::get_pending_frame() const {
       next_tick_ - std::min(next_tick_, std::max(newest_request_tick_, confirmed_tick_)) > unrequested_tick_count_max) {
     return {};
   }
-  return {get_deadline(next_tick_), next_tick_, static_cast<std::uint8_t>(next_tick_ - get_state_tick_max()),
-          newest_request_tick_ >= next_tick_};
+  return {.deadline = get_deadline(next_tick_),
+          .tick = next_tick_,
+          .state_lag = static_cast<std::uint8_t>(next_tick_ - get_state_tick_max()),
+          .input_wait_ms = input_wait_ms_,
+          .has_pose = newest_request_tick_ >= next_tick_,
+          .is_awaiting_input = required_state_.tick == next_tick_ && required_state_.is_awaiting_input};
+}
+
+InputSequence FrameSchedule::get_required_input_sequence() const {
+  const RequiredInput& input = required_inputs_[next_tick_ % required_inputs_.size()];
+  return input.tick == next_tick_ ? input.sequence : received_sequence_;
 }
 
 bool FrameSchedule::is_far_from_refresh(TimePoint now) const {
   const TimePoint seal_deadline =
       origin_seal_deadline_ + get_tick_duration(static_cast<std::int64_t>(next_tick_ - origin_tick_));
-  return seal_deadline > now + tick_period && get_deadline(next_tick_) > now - request_prediction_time_max;
+  // StreamUpdate::seal_budget_ms leaves half of the margin.
+  return seal_deadline + get_lateness_max() / 2 > now + default_edge_poll_interval &&
+         get_deadline(next_tick_) > now - request_prediction_time_max;
 }
 
 Duration FrameSchedule::get_lateness_max() const {
@@ -138,9 +184,20 @@ const FrameRequest& FrameSchedule::get_request() const {
   return requests_[newest_request_tick_ % requests_.size()];
 }
 
+PoseSample FrameSchedule::get_pose() const {
+  const FrameRequest& last = get_request();
+  const FrameRequest& second = requests_[(last.tick - 1) % requests_.size()];
+  const FrameRequest& first = requests_[(last.tick - 2) % requests_.size()];
+  PoseSample sample = last.pose;
+  if (is_pose_predicted_ && last.tick < next_tick_ && second.tick + 1 == last.tick && first.tick + 2 == last.tick) {
+    sample.pose = extrapolate_pose(first.pose.pose, second.pose.pose, last.pose.pose, next_tick_ - last.tick);
+  }
+  return sample;
+}
+
 Tick FrameSchedule::get_state_tick_max() const {
   return std::max({subtract_saturated(next_tick_, get_request().state_lag), rendered_state_tick_,
-                   std::min(required_state_tick_, next_tick_)});
+                   required_state_.tick == next_tick_ ? required_state_.state_tick : Tick{}});
 }
 
 void FrameSchedule::record_frame(Tick state_tick) {

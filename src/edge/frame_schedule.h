@@ -6,11 +6,13 @@ namespace twinrender {
 
 /// The next tick of an instance. A worker scans these compact values without touching the instances.
 struct PendingFrame {
-  /// When the frame is rendered at the latest, with an older pose or a predicted state.
+  /// When the frame is rendered at the latest, even without the state of its input.
   TimePoint deadline = never;
   Tick tick = 0;
   std::uint8_t state_lag = 0;
+  std::uint8_t input_wait_ms = 0;  ///< See StreamUpdate.
   bool has_pose = false;
+  bool is_awaiting_input = false;  ///< No state has the input that the frame must show.
   StreamRole role{};
   bool is_rate_limited = false;
   bool is_established = false;  ///< The instance has had a frame, or is a recovery.
@@ -19,7 +21,8 @@ struct PendingFrame {
 };
 
 /// Decides which tick an instance renders next, when, and with which pose. A frame is rendered as soon as its pose and
-/// its state have both arrived, so the uplink margin that the pose did not need protects the downlink.
+/// its state have both arrived, or once either has timed out, so that the rest of the client's playout delay protects
+/// the downlink. Only the wait for an input may last until the deadline. See journal/request-timeouts.md.
 class FrameSchedule {
  public:
   /// seal_time is that of the update's tick. It is absent if the client follows another tick clock than the edge.
@@ -30,16 +33,20 @@ class FrameSchedule {
   [[nodiscard]] PendingFrame get_pending_frame() const;
   /// Skips ticks that can no longer reach their refresh.
   void skip_late_ticks(TimePoint now, Duration poll_interval);
-  [[nodiscard]] const PoseSample& get_pose() const { return get_request().pose; }
+  /// Returns the pose of the pending tick. Without a request for it or a later one, it continues the latest motion.
+  [[nodiscard]] PoseSample get_pose() const;
   /// Returns the newest state tick that the pending frame may show. It is at least that of the previous frame.
   [[nodiscard]] Tick get_state_tick_max() const;
-  /// See StreamUpdate::required_input_sequence.
-  [[nodiscard]] InputSequence get_required_input_sequence() const {
-    return required_sequences_[next_tick_ % required_sequences_.size()];
-  }
+  /// sequence is the newest input of a batch that the instance has received.
+  void record_input(InputSequence sequence) { received_sequence_ = std::max(received_sequence_, sequence); }
+  /// See StreamUpdate::required_input_sequence. The update of the pending tick may have named any received input, so
+  /// without that update the result is the newest one.
+  [[nodiscard]] InputSequence get_required_input_sequence() const;
   /// Lets the pending frame wait for state_tick, within StreamUpdate::state_lag_min and its deadline.
-  void require_state_tick(Tick state_tick) {
-    required_state_tick_ = std::min(state_tick, subtract_saturated(next_tick_, state_lag_min_));
+  /// is_awaiting_input is false if that state is known to have the required input.
+  void require_state_tick(Tick state_tick, bool is_awaiting_input) {
+    required_state_ = {next_tick_, std::min(state_tick, subtract_saturated(next_tick_, state_lag_min_)),
+                       is_awaiting_input};
   }
   /// Records that the pending tick has had a scene of state_tick. No later scene has an earlier tick or state.
   void record_frame(Tick state_tick);
@@ -51,6 +58,17 @@ class FrameSchedule {
   [[nodiscard]] Duration get_lateness_max() const;
 
  private:
+  struct RequiredInput {
+    Tick tick = 0;
+    InputSequence sequence = 0;
+  };
+  /// Applies only while tick is pending.
+  struct RequiredState {
+    Tick tick = 0;
+    Tick state_tick = 0;
+    bool is_awaiting_input = false;
+  };
+
   void store_request(const FrameRequest& request);
   /// Returns the request for the pending tick. If that is lost, it returns the next later one, or else the latest.
   [[nodiscard]] const FrameRequest& get_request() const;
@@ -60,13 +78,21 @@ class FrameSchedule {
   [[nodiscard]] bool is_far_from_refresh(TimePoint now) const;
 
   std::array<FrameRequest, 32> requests_{};
-  std::array<InputSequence, 32> required_sequences_{};
-  Tick required_state_tick_ = 0;
+  std::array<RequiredInput, 32> required_inputs_{};
+  InputSequence received_sequence_ = 0;
+  RequiredState required_state_;
   std::uint8_t state_lag_min_ = 0;
+  /// These two are of the newest update.
+  std::uint8_t input_wait_ms_ = 0;
+  bool is_pose_predicted_ = false;
   std::optional<std::uint8_t> timeline_id_;
   std::uint8_t frame_rate_ = ticks_per_second;  ///< Of the newest request.
-  /// The deadline of tick origin_tick_.
-  WindowedMinimum<TimePoint> origin_deadline_{250ms};
+  /// The deadline of tick origin_tick_, less budget_extension_. The window outlasts a delay spike of the uplink.
+  WindowedMinimum<TimePoint> origin_deadline_{1s};
+  /// The sum of the steps by which the client has postponed its deadlines, for a shorter path or a smaller margin.
+  Duration budget_extension_{};
+  /// The send_time plus the render_budget of the newest update, for origin_tick_.
+  Duration origin_budget_end_{};
   WindowedExtremum<Duration, std::greater<>> downlink_margin_{250ms};
   /// See StreamUpdate::seal_budget_ms.
   TimePoint origin_seal_deadline_ = distant_past;

@@ -142,6 +142,7 @@ bool RenderInstance::handle_inputs(TimePoint now, const InputBatch& batch, std::
     return false;
   }
   confirmed_sequence_ = std::max(confirmed_sequence_, batch.confirmed_sequence);
+  pipeline_.record_input(batch.confirmed_sequence + skipped_count + batch.payloads.size());
   if (const SessionView* session = find_attached_session()) {
     input_forwarder_.handle_batch(now, *session, batch, skipped_count, context_);
   }

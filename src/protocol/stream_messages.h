@@ -145,14 +145,18 @@ struct StreamUpdate {
   std::uint32_t received_size = 0;
   std::uint8_t tail_loss_count = 0;
   std::uint8_t head_loss_count = 0;
-  /// The frame must show this input, whose tick the client does not know yet, or 0. For it, the edge lowers the state
-  /// lag as far as state_lag_min.
+  /// The frame must show this input, or 0. For it, the edge lowers the state lag as far as state_lag_min.
   InputSequence required_input_sequence = 0;
   std::uint8_t state_lag_min = 0;
   /// The longest time by which the path has delayed a shard since the previous update, or 0 for ordinary jitter.
   std::uint8_t downlink_delay_ms = 0;
   /// Asks for signatures that depend on the tick, since both edges of the overlap have StreamStatus::can_vary_folding.
   bool should_vary_folding = false;
+  /// The last part of render_budget, which only the wait for an input's state may use. Any other frame is rendered this
+  /// long before its deadline, with the best pose and state that the edge has.
+  std::uint8_t input_wait_ms = 0;
+  /// The client predicts its poses, so the edge may continue their motion for a tick whose request has not arrived.
+  bool is_pose_predicted = false;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.send_time, self.role, self.timeline_id, self.clock_epoch, self.request, self.render_budget,
@@ -161,7 +165,8 @@ struct StreamUpdate {
           Compact(self.bitrate_kbit_per_s), self.should_send_checksum, self.should_send_pairs,
           Compact(self.pacing_kbit_per_s), self.signature_percent, self.is_path_long, self.loss_percent,
           self.has_surfaces, self.received_size, self.tail_loss_count, self.head_loss_count,
-          Compact(self.required_input_sequence), self.state_lag_min, self.downlink_delay_ms, self.should_vary_folding);
+          Compact(self.required_input_sequence), self.state_lag_min, self.downlink_delay_ms, self.should_vary_folding,
+          self.input_wait_ms, self.is_pose_predicted);
   }
   static constexpr std::size_t fixed_field_count = 22;
 };

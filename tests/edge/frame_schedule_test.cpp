@@ -123,6 +123,96 @@ TEST(FrameSchedule, stops_rendering_without_updates_and_resumes_at_the_current_t
   EXPECT_TRUE(schedule.get_pending_frame().is_due(start_time + 4s, 740, poll_interval));
 }
 
+/// Returns an update of a client whose playout delay is about 120 ms.
+StreamUpdate create_early_update(Tick tick) {
+  StreamUpdate update = create_update(tick);
+  update.send_time = get_tick_duration(static_cast<std::int64_t>(tick));
+  update.request.state_lag = 6;
+  update.render_budget = 80ms;
+  update.input_wait_ms = 60;
+  return update;
+}
+
+TEST(FrameSchedule, a_late_request_or_state_times_out_long_before_the_deadline) {
+  FrameSchedule schedule;
+  schedule.add_update(start_time, create_early_update(500), poll_interval);
+  EXPECT_FALSE(schedule.get_pending_frame().is_due(start_time + 15ms, 493, poll_interval));
+  EXPECT_TRUE(schedule.get_pending_frame().is_due(start_time + 20ms, 493, poll_interval));
+  finish_frame(schedule);
+  EXPECT_FALSE(schedule.get_pending_frame().is_due(start_time + tick_period + 15ms, 495, poll_interval));
+  EXPECT_TRUE(schedule.get_pending_frame().is_due(start_time + tick_period + 20ms, 495, poll_interval));
+}
+
+TEST(FrameSchedule, waits_until_the_deadline_for_a_state_within_the_bound_on_prediction) {
+  FrameSchedule schedule;
+  schedule.add_update(start_time, create_early_update(500), poll_interval);
+  EXPECT_FALSE(schedule.get_pending_frame().is_due(start_time + 70ms, 469, poll_interval));
+  EXPECT_TRUE(schedule.get_pending_frame().is_due(start_time + 70ms, 470, poll_interval));
+}
+
+TEST(FrameSchedule, only_the_frame_of_an_input_waits_until_the_deadline) {
+  FrameSchedule schedule;
+  schedule.add_update(start_time, create_early_update(500), poll_interval);
+  schedule.require_state_tick(496, true);
+  EXPECT_FALSE(schedule.get_pending_frame().is_due(start_time + 70ms, 495, poll_interval));
+  EXPECT_TRUE(schedule.get_pending_frame().is_due(start_time + 80ms, 495, poll_interval));
+  schedule.record_frame(495);
+  schedule.finish_tick();
+  EXPECT_TRUE(schedule.get_pending_frame().is_due(start_time + 80ms, 495, poll_interval));
+}
+
+TEST(FrameSchedule, a_tick_without_its_update_requires_every_received_input) {
+  FrameSchedule schedule;
+  schedule.add_update(start_time, create_early_update(500), poll_interval);
+  schedule.record_input(7);
+  EXPECT_EQ(schedule.get_required_input_sequence(), 0U);
+  finish_frame(schedule);
+  schedule.add_repeated_request(create_early_update(501).request);
+  EXPECT_EQ(schedule.get_required_input_sequence(), 7U);
+}
+
+TEST(FrameSchedule, an_uplink_delay_of_a_second_postpones_no_deadline) {
+  FrameSchedule schedule;
+  for (int index = 0; index <= 55; ++index) {
+    schedule.add_update(start_time + get_tick_duration(index) + (index > 0 ? 60ms : 0ms),
+                        create_early_update(500 + index), poll_interval);
+    EXPECT_LT(schedule.get_pending_frame().deadline, start_time + get_tick_duration(index) + 81ms);
+    finish_frame(schedule);
+  }
+}
+
+TEST(FrameSchedule, a_longer_budget_postpones_the_deadlines_at_once) {
+  FrameSchedule schedule;
+  StreamUpdate update = create_early_update(500);
+  update.render_budget = 20ms;
+  schedule.add_update(start_time, update, poll_interval);
+  finish_frame(schedule);
+  schedule.add_update(start_time + tick_period + 9ms, create_early_update(501), poll_interval);
+  EXPECT_LT(std::chrono::abs(schedule.get_pending_frame().deadline - (start_time + tick_period + 80ms)), 1us);
+}
+
+/// Returns the yaw of the third tick after the requests.
+std::uint16_t get_unrequested_yaw(const std::array<std::uint16_t, 3>& yaws, bool is_pose_predicted = true) {
+  FrameSchedule schedule;
+  for (int index = 0; index < 3; ++index) {
+    StreamUpdate update = create_early_update(500 + index);
+    update.request.pose.pose.yaw = yaws.at(index);
+    update.is_pose_predicted = is_pose_predicted;
+    schedule.add_update(start_time + get_tick_duration(index), update, poll_interval);
+    finish_frame(schedule);
+  }
+  finish_frame(schedule);
+  finish_frame(schedule);
+  return schedule.get_pose().pose.yaw;
+}
+
+TEST(FrameSchedule, continues_a_predicted_rotation_but_no_snap_turn) {
+  EXPECT_EQ(get_unrequested_yaw({65'300, 65'400, 65'500}), 264);
+  EXPECT_EQ(get_unrequested_yaw({1000, 990, 9000}), 9000);
+  EXPECT_EQ(get_unrequested_yaw({1000, 1010, 9000}), 9030);
+  EXPECT_EQ(get_unrequested_yaw({1000, 1100, 1200}, false), 1200);
+}
+
 TEST(FrameSchedule, a_restarted_tick_clock_never_repeats_a_rendered_tick) {
   FrameSchedule schedule;
   schedule.add_update(start_time, create_update(500), poll_interval);

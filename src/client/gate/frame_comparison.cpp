@@ -9,11 +9,13 @@ namespace {
 
 constexpr float visible_flicker = 1;
 
-/// True if a stall of the source alone explains why the frames have different states or poses. A source that stalls
-/// every few ticks could otherwise never be left.
+/// True if the source alone explains why the frames have different states or poses: it has stalled, or its feed or its
+/// request was late. A source that does so every few ticks could otherwise never be left.
 bool is_source_at_fault(const FrameHeader& source, const FrameHeader& twin) {
-  const bool is_twin_behind = twin.state_tick < source.state_tick || twin.pose.sample_time < source.pose.sample_time;
-  return !is_twin_behind && (source.edge_delay_ms * 1ms > tick_period || source.state_tick < twin.state_tick);
+  const auto is_behind = [](const FrameHeader& first, const FrameHeader& second) {
+    return first.state_tick < second.state_tick || first.pose.sample_time < second.pose.sample_time;
+  };
+  return !is_behind(twin, source) && (source.edge_delay_ms * 1ms > tick_period || is_behind(source, twin));
 }
 
 /// One view of a pair of frames. Its regions are relative to the view.

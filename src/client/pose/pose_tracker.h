@@ -15,6 +15,7 @@ class PoseTracker {
   /// Replaces that of the samples. See Eyes::get_head_field_of_view().
   void fix_field_of_view(std::uint16_t field_of_view) { fixed_field_of_view_ = field_of_view; }
   void set_prediction(bool is_enabled) { is_prediction_enabled_ = is_enabled; }
+  [[nodiscard]] bool is_prediction_enabled() const { return is_prediction_enabled_; }
   /// See ViewMargin. Without it there is no margin, since a wider frame has less detail and only an application that
   /// reprojects can display it. See journal/reprojection.md.
   void set_view_margin(double degrees_per_s) { margin_degrees_per_s_ = degrees_per_s; }

@@ -9,6 +9,9 @@ namespace {
 constexpr Duration pause_min = get_tick_duration(4);
 /// A longer silence is no stall or blackout, after which every refresh counts.
 constexpr Duration outage_min = 1s;
+/// An edge waits this long for a late pose or state. The next update then stands in for a lost one. An input that is
+/// later than this finds its frame already rendered, so a shorter timeout costs tap latency.
+constexpr Duration request_timeout = tick_period + default_edge_poll_interval;
 /// An unreachable source gets only enough updates to keep its lease and return, since a recovery needs the uplink.
 constexpr Duration unreachable_source_update_interval = 100ms;
 
@@ -98,7 +101,6 @@ void FrameRequester::record_gaps(TimePoint now) {
       context_.stalls.record_gap(now, gap->length);
     }
   }
-  context_.input_deadlines.record_stall(now, gap_meter_.get_stall_start_time());
 }
 
 PlayoutConditions FrameRequester::update_conditions(TimePoint now) {
@@ -139,24 +141,24 @@ PlayoutConditions FrameRequester::update_conditions(TimePoint now) {
   return conditions;
 }
 
-void FrameRequester::fill_request(TimePoint now, const RequestTiming& timing, StreamUpdate& update) {
+TimePoint FrameRequester::fill_request(TimePoint now, const RequestTiming& timing, StreamUpdate& update) {
   const PresentationTimeline& timeline = context_.timeline;
   const Tick tick = context_.requested_tick;
   const TimePoint display_time = timeline.get_arrival_deadline(tick) + timeline.get_latch_time();
-  const TimePoint input_time = display_time + tick_period - timing.input_latency_max;
-  const Tick input_tick = context_.input_deadlines.update_required_tick(input_time, timeline);
-  const Tick state_tick = std::clamp(input_tick, subtract_saturated(tick, timing.state_lag),
-                                     subtract_saturated(tick, timing.state_lag_min));
   // The state tick never decreases, so the lag rises by at most 1 per tick.
-  requested_state_tick_ = std::clamp(requested_state_tick_, state_tick, tick);
+  requested_state_tick_ = std::clamp(requested_state_tick_, subtract_saturated(tick, timing.state_lag), tick);
   update.request = {tick, static_cast<std::uint8_t>(tick - requested_state_tick_),
                     poses_.assign_pose(now, tick, display_time)};
-  // On a slow uplink, most ticks have no update that could name the input.
-  if (const InputSequence sequence = context_.input_deadlines.get_required_sequence(input_time);
-      sequence != 0 && update.request.state_lag > timing.state_lag_min && context_.uplink.get_update_interval() == 1) {
-    update.required_input_sequence = sequence;
-    update.state_lag_min = static_cast<std::uint8_t>(timing.state_lag_min);
+  update.is_pose_predicted = poses_.is_prediction_enabled();
+  const std::optional<InputDeadlines::Input> input =
+      context_.input_deadlines.update_required_input(display_time + tick_period - timing.input_latency_max);
+  if (!input || update.request.state_lag <= timing.state_lag_min) {
+    return distant_past;
   }
+  update.required_input_sequence = input->sequence;
+  update.state_lag_min = static_cast<std::uint8_t>(timing.state_lag_min);
+  // The input takes as long to the leader as its state takes back, and waits up to a tick for its seal.
+  return input->creation_time + 2 * attempts_.get_state_transit_time() + tick_period;
 }
 
 void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
@@ -169,7 +171,7 @@ void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
     ++pause_count_;
   }
   update.timeline_id = timeline_id_ + pause_count_;
-  fill_request(now, timing, update);
+  const TimePoint input_arrival_time = fill_request(now, timing, update);
   update.clock_epoch = static_cast<std::uint8_t>(context_.timeline.get_clock_epoch());
   const ByteBudget& budget = context_.rate.get_budget();
   update.frame_rate = budget.frame_rate;
@@ -188,6 +190,7 @@ void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
   update.should_send_checksum = context_.settings.tuning.should_verify_frames;
   SentRequest sent{update.request, now, timing.round_trip,
                    protection_.overdue_time.value_or(timing.overdue_time) - timing.overdue_time};
+  sent.input_arrival_time = input_arrival_time;
   for (int count = std::min(std::exchange(unsent_update_count_, 0), context_.uplink.get_update_interval()); count > 0;
        --count, sent.request.tick -= 1) {
     if (is_tick_rendered(sent.request.tick, update.frame_rate, session_id)) {
@@ -212,6 +215,11 @@ void FrameRequester::send_updates(TimePoint now, const RequestTiming& timing) {
     update.parity_count = update.role == StreamRole::twin ? protection_.twin_parity_count : protection_.parity_count;
     update.render_budget =
         context_.timeline.get_arrival_deadline(tick) - now - stream->get_response_time() - timing.downlink_margin;
+    // A burst that drops a request is likely to drop its frame too, so the edge does better to wait for its end.
+    if (!context_.link.get_estimate().has_loss_bursts) {
+      update.input_wait_ms =
+          to_saturated_ms(std::min(update.render_budget, timing.slack - timing.downlink_margin) - request_timeout);
+    }
     update.site_update_checksum = stream->get_site_update_checksum();
     stream->report_delivery(update, context_.link.get_estimate().has_recent_queue);
     update.feedback = {stream->get_feedback()};
@@ -299,8 +307,7 @@ void FrameRequester::send_input(TimePoint now, InputSequence sequence) {
   if (source == nullptr) {
     return;
   }
-  context_.input_deadlines.record_input(now, sequence,
-                                        get_state_transit_time(source->get_status(), source->get_round_trip()));
+  context_.input_deadlines.record_input(now, sequence);
   // Further inputs of the same tick, and all for a silent source, wait for an update, which bounds the packet rate.
   if (!is_source_silent(now) && std::exchange(input_tick_, context_.requested_tick) != context_.requested_tick) {
     UplinkMessage message;

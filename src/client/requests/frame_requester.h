@@ -29,8 +29,9 @@ class FrameRequester {
   void record_gaps(TimePoint now);
   /// Updates the link's estimate and the byte budget.
   [[nodiscard]] PlayoutConditions update_conditions(TimePoint now);
-  /// Sets the request for ClientContext::requested_tick, and the input that it requires.
-  void fill_request(TimePoint now, const RequestTiming& timing, StreamUpdate& update);
+  /// Sets the request for ClientContext::requested_tick, and the input that it requires. Returns
+  /// SentRequest::input_arrival_time.
+  TimePoint fill_request(TimePoint now, const RequestTiming& timing, StreamUpdate& update);
   void send_updates(TimePoint now, const RequestTiming& timing);
   /// Sends message, which is a StreamUpdate, with pending inputs. Those that it has no room for follow it to the
   /// source. Returns the encoded size of the inputs.

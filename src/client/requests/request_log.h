@@ -15,6 +15,8 @@ struct SentRequest {
   /// How much longer than usual the client waits before it repeats the request.
   Duration postponement{};
   Duration send_delay{};  ///< The part of send_time for which the host has kept the request.
+  /// When the frame that shows the update's required input is expected.
+  TimePoint input_arrival_time = distant_past;
 };
 
 /// Holds the requests of the last second, by tick.

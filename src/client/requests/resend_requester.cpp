@@ -11,7 +11,8 @@ constexpr Duration request_cost = 2 * tick_period;
 TimePoint ResendRequester::get_resend_time(TimePoint now, const Stream& stream, const SentRequest& sent,
                                            Duration overdue_time) const {
   const Tick tick = sent.request.tick;
-  const TimePoint overdue_start_time = get_earliest_arrival(context_.timeline, stream, sent) + overdue_time;
+  const TimePoint overdue_start_time =
+      std::max(get_earliest_arrival(context_.timeline, stream, sent), sent.input_arrival_time) + overdue_time;
   const std::optional<FrameArrival> newest = stream.find_arrival(stream.get_newest_tick());
   // A frame that has missed its refresh is still needed by the later ones that have arrived and reference it.
   if (!newest || tick < newest->tick) {

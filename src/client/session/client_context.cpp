@@ -62,7 +62,6 @@ void ClientContext::handle_status(TimePoint now, Stream& stream, StreamObservati
   if (!status.acknowledged_ticks.empty()) {
     is_session_open = true;
     session.record_live_tick(status.state_tick);
-    input_deadlines.record_status(status, timeline);
   }
   inputs.handle_acknowledgements(now, status, events);
   if (observations.round_trip) {
