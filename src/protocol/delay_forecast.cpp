@@ -47,7 +47,7 @@ void DelayForecast::record_delay(TimePoint now, Duration length, Duration length
     // Delays of one cause differ by their phase against the ticks, so a predicted one confirms a somewhat longer one.
     const bool is_similar = 2 * length <= 3 * std::min(delay.length, predicted_length);
     record_recurrence(now, is_similar ? length : std::min(length, delay.length), now - delay.end_time);
-    if (delay.length >= length) {
+    if (is_similar || delay.length >= length) {
       break;
     }
   }
