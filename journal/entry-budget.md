@@ -58,6 +58,18 @@ The 169 ms were not traced. With rules of 10 µs on one voter and three threads,
 
 A herd of joins takes one more tick for each doubling beyond 16. The rules now see calls that do not count, so the simulator's ledger had to learn to skip samples.
 
+## Hosts that lose time in slices
+
+The same benchmark ran with each voter stopped for a quarter of the time, in slices of 5 to 40 ms. With rules of 2 µs neither build keeps up: the old one applied 126,700 and 120,700 of 152,500 inputs
+per second, and the new one 121,000 and 115,300. The leader misses 10 ticks per second, the size limit falls to its minimum, and the figures fit a time limit at its floor of 40%.
+
+Giving an entry the budget of up to three missed ticks showed no gain, and was not kept. The hypervisor took a further 14% in these runs.
+
+| Inputs per second, two runs | Without | With |
+| --- | --- | --- |
+| Free rules | 154,300, 145,400 | 152,300, 154,100 |
+| 2 µs | 96,700, 116,900 | 106,900, 110,100 |
+
 ## What remains
 
 Timers lower the time limit, but [are not bounded](apply-time-limit.md#timers-stay-unbounded), and neither are the closes of expired sessions. The work that a join causes in the feed is not measured.
