@@ -1,5 +1,7 @@
 # Input deadlines
 
+[Timeouts for requests and states](request-timeouts.md) has since removed the prediction of an input's tick, and most of the edge's waits.
+
 ## Problem
 
 In the connected city with 40 ms blackouts, the radio froze 1.3% of the handovers, and only 84% of the blackouts cost no

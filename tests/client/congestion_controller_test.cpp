@@ -128,6 +128,17 @@ TEST_F(CongestionControllerTest, the_end_of_an_outage_of_many_sessions_is_no_ove
   EXPECT_FALSE(controller.is_limited());
 }
 
+TEST(LossCounter, counts_no_tail_loss_for_a_burst_that_ends_in_a_resend) {
+  LossCounter counter;
+  counter.record_packet(0, false, true);
+  counter.record_resend(4);
+  counter.record_packet(4);
+  LossCounts losses = counter.take_losses();
+  losses += counter.take_losses();
+  EXPECT_EQ(losses.lost_count, 3);
+  EXPECT_EQ(losses.tail_loss_count, 0);
+}
+
 TEST(LossCounter, counts_no_reordered_datagram_as_a_tail_or_head_loss) {
   LossCounter counter;
   LossCounts losses;

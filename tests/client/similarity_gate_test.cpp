@@ -124,6 +124,15 @@ TEST_F(SimilarityGateTest, a_source_frame_of_an_older_state_neither_counts_nor_o
   EXPECT_EQ(gate.get_match_count(), 7U);
 }
 
+TEST_F(SimilarityGateTest, a_source_frame_of_an_older_pose_neither_counts_nor_opens_nor_restarts) {
+  compare_ticks(6);
+  compare_ticks(1, [](FrameHeader& header, Bytes&) { header.pose = {{.yaw = 1}, tick_period}; });
+  EXPECT_FALSE(gate.is_open(tick));
+  compare_ticks(1);
+  EXPECT_TRUE(gate.is_open(tick));
+  EXPECT_EQ(gate.get_match_count(), 7U);
+}
+
 TEST_F(SimilarityGateTest, pairs_that_were_not_compared_never_open_it) {
   source_delay_ms = 50;
   compare_ticks(5);

@@ -107,13 +107,6 @@ TEST_F(GapMeterTest, each_pause_of_a_late_edge_is_a_gap) {
   EXPECT_FALSE(measure_gap(get_time(6, 0ms)));
 }
 
-TEST_F(GapMeterTest, reports_a_stall_while_a_frame_is_overdue) {
-  std::ignore = measure_gap(get_time(1, 10ms));
-  EXPECT_EQ(meter.get_stall_start_time(), never);
-  std::ignore = measure_gap(get_time(1, 20ms));
-  EXPECT_LT(meter.get_stall_start_time(), get_time(0, 0ms));
-}
-
 TEST_F(ResendRequesterTest, repeats_an_overdue_request_at_intervals_until_its_frame_arrives) {
   EXPECT_THAT(request_resends(get_time(1, overdue_time - 1ms)), IsEmpty());
   EXPECT_THAT(request_resends(get_time(1, overdue_time)), ElementsAre(1));

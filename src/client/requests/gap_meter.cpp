@@ -31,15 +31,10 @@ std::optional<Gap> GapMeter::measure_gap(TimePoint now, const ClientContext& con
       context.requested_tick - measured_tick_ > ticks_per_second) {
     skip_through(context.requested_tick);
   }
-  stall_start_time_ = never;
   while (measured_tick_ < context.requested_tick) {
     const SentRequest* sent = requests.find_request(measured_tick_ + 1);
     const std::optional<FrameArrival> arrival = find_arrival(now, context, source, measured_tick_ + 1);
     if (sent != nullptr && !arrival) {
-      if (now - sent->send_time > tick_period &&
-          now > get_earliest_arrival(context.timeline, source, *sent) + tick_period) {
-        stall_start_time_ = sent->send_time - tick_period;
-      }
       break;
     }
     ++measured_tick_;

@@ -16,8 +16,6 @@ class GapMeter {
   /// Evaluates the requested ticks in order, as far as their outcome is known. Returns a gap that has ended, if any.
   [[nodiscard]] std::optional<Gap> measure_gap(TimePoint now, const ClientContext& context, const Stream& source,
                                                const RequestLog& requests);
-  /// Returns when the request before the oldest overdue one was sent, or never. Call it after measure_gap().
-  [[nodiscard]] TimePoint get_stall_start_time() const { return stall_start_time_; }
   /// Discards the outstanding requests and the current gap.
   void skip_through(Tick tick) {
     measured_tick_ = tick;
@@ -33,7 +31,6 @@ class GapMeter {
 
   StreamEpoch stream_epoch_ = 0;
   Tick measured_tick_ = 0;
-  TimePoint stall_start_time_ = never;
   /// When a resend last took nearly all of a clean link's slack or more, and whether an earlier one did soon before.
   TimePoint late_resend_time_ = distant_past;
   bool is_resend_recurring_ = false;
