@@ -69,6 +69,8 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [One CPU controller](cpu-controller.md)
 - [Admission](admission.md)
 - [Who bears an overload](overload-priority.md)
+- [The collapse at saturation](saturation.md)
+- [Balancing workers](worker-balance.md)
 - [Slow servers](slow-servers.md)
 - [Incarnations and closes on the edge](edge-incarnations.md)
 - [Speed of the edge and the load generator](edge-speed.md)

@@ -1,5 +1,6 @@
 // An edge with cheap frames that lacks CPU time. An omitted frame then saves only a part of its cost.
 #include "overload_support.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -73,6 +74,11 @@ TEST_P(DeepSaturation, collapses_neither_the_throughput_nor_the_capacity) {
   server.set_cpu_share(1);
   cluster->advance_time(1s);
   EXPECT_GE(measure_displayed_percent(1s), 99.9);
+}
+
+TEST_P(DeepSaturation, known_issue_delivers_90_percent_of_the_supply) {
+  limit_supply(start_players());
+  EXPECT_KNOWN_FAILURE(EXPECT_GE(measure_displayed_percent(3s) * GetParam() / 100, 90));
 }
 
 }  // namespace
