@@ -1,10 +1,9 @@
 #include "daemon/directory_location.h"
 
-#include <asio/io_context.hpp>
-#include <asio/ip/udp.hpp>
 #include <filesystem>
 #include <fstream>
 
+#include "daemon/host_requirements.h"
 #include "runtime/address_text.h"
 
 namespace twinrender {
@@ -20,18 +19,12 @@ std::string read_namespace_name() {
   return std::filesystem::read_symlink("/proc/self/ns/net", ignored_error);
 }
 
-/// Returns whether a socket of this machine can bind the host of address_text.
-bool is_own_host(std::string_view address_text) {
-  asio::io_context io_context;
-  asio::ip::udp::socket socket(io_context);
+bool is_own_address(std::string_view address_text) {
   try {
-    const asio::ip::udp::endpoint endpoint(asio::ip::make_address(format_host(resolve_address(address_text))), 0);
-    socket.open(endpoint.protocol());
-    socket.bind(endpoint);
+    return is_own_host(resolve_address(address_text));
   } catch (const std::runtime_error&) {
     return false;
   }
-  return true;
 }
 
 /// Such a node shares the disk with this process, which cannot see its addresses.
@@ -50,8 +43,8 @@ void record_directory_location(const LogicConfig& node) {
 }
 
 bool may_have_left_directory(const LogicConfig& node, std::string_view logged_address) {
-  const bool can_run_here = is_own_host(node.get_bind_address()) && is_own_host(node.admin_address) &&
-                            (node.address == logged_address || is_own_host(node.address));
+  const bool can_run_here = is_own_address(node.get_bind_address()) && is_own_address(node.admin_address) &&
+                            (node.address == logged_address || is_own_address(node.address));
   return !can_run_here && !has_run_in_other_namespace(node);
 }
 

@@ -133,6 +133,10 @@ std::vector<ResourceWarning> list_resource_warnings(const EdgeSettings& settings
   return warnings;
 }
 
+bool is_own_host(const Address& address) {
+  return is_host_local(address) || !list_interface_names(address).empty();
+}
+
 double measure_core_count(const fs::path& root) {
   auto core_count = static_cast<double>(count_available_cores());
   for (const fs::path& directory : list_cgroups(root, "cpu")) {

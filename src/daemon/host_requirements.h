@@ -25,6 +25,8 @@ struct ResourceWarning {
                                                                   const HostResources& host,
                                                                   bool is_codec_lossless = true);
 
+/// Returns whether address is a loopback, a wildcard or that of an interface. A bind can succeed for any other too.
+[[nodiscard]] bool is_own_host(const Address& address);
 /// Returns the cores that this process's affinity and the quotas of its cgroups, v1 or v2, allow.
 [[nodiscard]] double measure_core_count(const std::filesystem::path& root = "/");
 /// The available memory is the least that the machine and the limits of this process's cgroups leave.

@@ -22,6 +22,8 @@ class MovedAddressTest(ProcessFixture):
 
     def test_a_directory_is_not_intact_after_its_address_has_moved(self) -> None:
         self.assertNotIn("MAY BE LOST", self.run_command("recover", expected_statuses=(2,)))
+        # Hosts with floating addresses usually allow any bind.
+        Path("/proc/sys/net/ipv4/ip_nonlocal_bind").write_text("1")
         run_tool(f"ip address delete {self.host}/32 dev lo")
         self.assertRegex(self.run_command("recover", "--confirm", expected_statuses=(2,)),
                          r"(?s)node 1 at .*recover --serve 1.*MAY BE LOST")

@@ -7,4 +7,6 @@
   so each start writes its address and namespace to `.location`, and such a directory stays intact.
 - **Cost.** One small file. A disk that was carried to another machine needs that machine's addresses in the configuration, as its node does anyway.
 - **What remains.** Nothing local shows that a container, or a node behind NAT with only wildcard and loopback addresses, now runs elsewhere.
+  A second test found three more cases. The first version tested addresses with a bind, which `ip_nonlocal_bind` always allows, so it now lists the interfaces. An address that has returned
+  to the former machine, and a `recover` that itself runs in a container, remain: the directory then equals an old disk image, which the plan names as its assumption.
 - **Tests.** `operations.test_a_directory_is_not_intact_after_its_address_has_moved` fails without the fix, and `operations.test_a_directory_of_another_network_namespace_is_intact` covers the shared disk.
