@@ -40,6 +40,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [Cues](cues.md)
 - [Learning stalls across players](stall-prior.md)
 - [Input deadlines](input-deadlines.md)
+- [Timeouts for requests and states](request-timeouts.md)
 - [Tap latency](tap-latency.md)
 - [Events for missing frames](outage-events.md)
 - [Trials against delay steps, long bursts, recorded drives and position noise](radio-limit-trials.md)

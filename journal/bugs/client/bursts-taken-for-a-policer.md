@@ -1,0 +1,13 @@
+# Loss bursts of the radios were taken for a policer
+
+**Found by** a developer, when an unrelated change moved the fault into the window of `LossyDestination.with_bursts_freezes_no_handover_of_a_crowd`.
+
+**Symptom.** With 10% loss in bursts of 5 on all paths to one edge, that edge found an egress limit in 8 of 12 simulated seeds. It withheld parity and resends, and 60 players missed 100 to 400 refreshes instead of about 10.
+
+**Cause.** A policer drops the tails of frames, and a radio as many heads as tails. But a burst often ends in the resend that it has caused, which has no head, so the clients reported 2.5 tails per head.
+
+**Fix.** A burst that ends in a resend counts as no tail loss.
+
+**Tests.** `LossCounter.counts_no_tail_loss_for_a_burst_that_ends_in_a_resend`, and the test above.
+
+**Limits.** Clients of 0.6.0 still report the biased counts. The 12 seeds were not counted again after the fix.
