@@ -51,6 +51,8 @@ class FrameQueue {
   /// Throttles each instance that a backlog has starved, and releases the oldest once no frame waits. Calls
   /// set_throttled for each change.
   void update_throttling(TimePoint now, absl::FunctionRef<void(std::size_t index, bool is_throttled)> set_throttled);
+  /// Returns by how much a poll at now is overdue. It is 0 if no frame is pending.
+  [[nodiscard]] Duration get_poll_delay(TimePoint now) const { return now - std::min(now, next_poll_time_); }
   /// Returns how long a collected frame has been due.
   [[nodiscard]] Duration get_wait_time(TimePoint now, std::size_t index) const {
     return now - entries_[index].due_time;

@@ -172,7 +172,7 @@ std::size_t RenderWorker::run_due_frames(TimePoint now, std::span<const DueFrame
 }
 
 std::size_t RenderWorker::run_second_renderings(TimePoint now, std::size_t count_max, const RenderLimits& limits) {
-  context_.second_backoff.update_state(now, instances_.size());
+  context_.exchange.worker_delay.record_value(context_.second_backoff.update_state(now, instances_.size()));
   std::deque<RoutingId>& requests = context_.second_requests;
   std::size_t count = 0;
   // A request that waits for a frame buffer returns to the end.
@@ -209,6 +209,7 @@ bool RenderWorker::send_completed_frame(TimePoint now) {
 }
 
 std::size_t RenderWorker::poll(TimePoint now, std::size_t frame_count_max, RenderLimits limits) {
+  context_.exchange.worker_delay.record_value(queue_.get_poll_delay(now));
   load_site_updates(now);
   take_completions();
   context_.replay_budget.refill(now, *context_.host);

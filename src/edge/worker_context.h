@@ -44,6 +44,20 @@ class Mailbox {
   std::vector<Value> values_;
 };
 
+/// The longest duration that any thread has recorded since the last take_value().
+class SharedMaximum {
+ public:
+  void record_value(Duration value) {
+    Duration maximum = value_.load();
+    while (value > maximum && !value_.compare_exchange_weak(maximum, value)) {
+    }
+  }
+  [[nodiscard]] Duration take_value() { return value_.exchange({}); }
+
+ private:
+  std::atomic<Duration> value_;
+};
+
 /// What the workers and the site's control thread exchange.
 class WorkerExchange {
  public:
@@ -66,6 +80,7 @@ class WorkerExchange {
   Mailbox<std::pair<SessionId, Duration>> network_freezes{8192};
   Mailbox<RendererFailure> renderer_failures{8};
   EgressPacer egress_pacer;
+  SharedMaximum worker_delay;  ///< See StallAggregator::record_poll().
 
  private:
   mutable std::mutex view_mutex_;

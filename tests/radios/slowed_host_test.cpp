@@ -1,5 +1,9 @@
 // Hosts and paths whose stalls are each shorter than the playout delay of a clean link.
+#include <numeric>
+
+#include "protocol/seeded_random.h"
 #include "radio_fixture.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -52,6 +56,32 @@ TEST(SlowedHost, costs_no_latency_after_it_has_recovered) {
   const Evaluation evaluation = run_scenario(scenario);
   EXPECT_EQ(evaluation.get_figure("predicted_frames_percent"), 0);
   EXPECT_LE(evaluation.get_figure("pose_age_p99_ms"), 36);
+}
+
+/// Returns the refreshes that are missed from 3 s on. From 1 s on, the path of the first stalled_count of 20 players
+/// holds its datagrams for 8 to 26 ms at a time.
+double count_misses_with_short_stalls(std::size_t stalled_count) {
+  Scenario scenario = create_street(1, 8);
+  scenario.warmup_s = 3;
+  add_players(scenario, 20, 140, 140);
+  std::vector<std::size_t> player_indexes(stalled_count);
+  std::iota(player_indexes.begin(), player_indexes.end(), 0);
+  SeededRandom random(1);
+  for (double start_s = 1; start_s < scenario.duration_s; start_s += random.draw_uniform(0.03, 0.12)) {
+    scenario.link_events.push_back({.start_s = start_s,
+                                    .end_s = start_s + random.draw_uniform(0.008, 0.026),
+                                    .player_indexes = player_indexes,
+                                    .is_stall = true});
+  }
+  return run_scenario(scenario).get_figure("missed_refresh_count").value();
+}
+
+TEST(ShortStalls, of_a_shared_path_cost_no_refresh) {
+  EXPECT_EQ(count_misses_with_short_stalls(20), 0);
+}
+
+TEST(ShortStalls, known_issue_of_a_few_radios_cost_no_refresh) {
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(count_misses_with_short_stalls(5), 0));
 }
 
 }  // namespace

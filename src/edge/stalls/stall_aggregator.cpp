@@ -37,10 +37,11 @@ StallAggregator::StallAggregator(GeoPosition site_position, BootId boot_id, Dura
       interior_gaps_(site_test),
       hotspot_finder_(site_position, reporters_) {}
 
-void StallAggregator::record_poll(TimePoint now) {
+void StallAggregator::record_poll(TimePoint now, Duration worker_delay) {
   const TimePoint previous_time = std::exchange(poll_time_, now).value_or(now);
   // A pause also delays the requests that were waiting for the next poll.
-  delays_.record_delay(now, now - previous_time, learned_gap_max + poll_interval_);
+  delays_.record_delay(now, std::max(now - previous_time, worker_delay + poll_interval_),
+                       learned_gap_max + poll_interval_);
   pause_length_ = delays_.get_length(now);
 }
 
@@ -89,7 +90,6 @@ std::optional<ReportStallsCommand> StallAggregator::take_command(TimePoint now, 
     return std::nullopt;
   }
   command_time_ = advance_on_grid(command_time_.value_or(now), command_interval, now);
-  pause_length_ = delays_.get_length(now);
   interior_gaps_.finish_second();
   absl::erase_if(reporters_, [&](const auto& entry) { return now - entry.second.last_report_time > reporter_timeout; });
   hotspot_finder_.finish_second();
