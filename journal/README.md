@@ -33,6 +33,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [The client's structure](client-structure.md)
 - [The playout controller](playout.md)
 - [Stable playout](stable-playout.md)
+- [Forecasting delays on a host that slows down](delay-forecast.md)
 - [Presentation timing](presentation-timing.md)
 - [Pose prediction](pose-prediction.md)
 - [Second renderings](second-rendering.md)
