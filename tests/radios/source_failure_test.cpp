@@ -185,6 +185,12 @@ TEST(SlowUplink, recovery_from_a_crash_takes_under_2_s_at_64_kbit_per_s) {
   EXPECT_LT(measure_recovery_on_uplink(64, 100, {}), 2s);
 }
 
+TEST(SlowUplink, gets_no_burst_of_resend_requests_that_delays_a_recovery) {
+  for (Scenario scenario = create_street(8, 40); scenario.seed <= 10; ++scenario.seed) {
+    EXPECT_LT(measure_recovery_on_uplink(64, 100, {}, scenario), 2s) << "seed=" << scenario.seed;
+  }
+}
+
 constexpr std::size_t sudden_loss_player_count = 24;
 constexpr std::uint64_t sudden_loss_seed_count = 40;
 

@@ -84,6 +84,7 @@ LossProtection plan_protection(const ClientTuning& tuning, const PlayoutConditio
               static_cast<std::uint8_t>(std::clamp(budget.spare_shard_count - source_parity_count, 0, parity_count)),
           .overdue_time = should_resend ? std::optional(is_lossy ? overdue_time : std::max(overdue_time, spare_time))
                                         : std::nullopt,
+          .should_await_evidence = !is_lossy,
           .should_repeat_requests =
               loss_share >= lossy_loss_share && !should_ignore_losses && timing.pose_lead < 2 * tick_period,
           .unacknowledged_tick_count_max = static_cast<std::uint8_t>(should_chain ? ticks_per_second : 0)};

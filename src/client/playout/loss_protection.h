@@ -11,6 +11,8 @@ struct LossProtection {
   std::uint8_t twin_parity_count = 0;
   /// How long after its earliest possible arrival a missing frame is requested again. Absent if it is not.
   std::optional<Duration> overdue_time;
+  /// True if a missing frame is more likely late than lost, so its request waits for a later frame while time remains.
+  bool should_await_evidence = false;
   /// True if each request is sent twice, since a lost one adds a tick to its frame's pose age.
   bool should_repeat_requests = false;
   /// See EncoderControl.

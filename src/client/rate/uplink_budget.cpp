@@ -40,10 +40,9 @@ void UplinkBudget::plan_updates(TimePoint now, std::size_t fixed_size, std::size
     fixed_size_ = std::lerp(fixed_size_, static_cast<double>(fixed_size), 1.0 / update_interval_max);
   }
   const bool has_feedback = now - sample_start_time_ < queue_drain_time;
-  const bool is_limit_recent = controller_.get_time_since_saturation() < CongestionController::demand_hold_time_max;
   // Without feedback, a probe would have no result, and the search for another edge needs half of the link.
   const double bytes_per_s =
-      !has_feedback && is_limit_recent ? controller_.get_measured_bytes_per_s() / 2 : controller_.get_bytes_per_s();
+      !has_feedback && has_recent_limit() ? controller_.get_measured_bytes_per_s() / 2 : controller_.get_bytes_per_s();
   const double size_per_tick = get_usable_capacity(bytes_per_s, queue_time_) / ticks_per_second;
   // Inputs take up to half of a limited link.
   const double required_size = fixed_size_ + std::min(fixed_size_, static_cast<double>(pending_input_size));

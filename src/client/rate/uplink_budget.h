@@ -20,6 +20,10 @@ class UplinkBudget {
   /// Returns the number of ticks from one update to the next.
   [[nodiscard]] int get_update_interval() const { return update_interval_; }
   [[nodiscard]] bool has_queue() const { return queue_time_ > Duration{}; }
+  /// True if the link has been saturated recently, although it may have no queue now.
+  [[nodiscard]] bool has_recent_limit() const {
+    return controller_.get_time_since_saturation() < CongestionController::demand_hold_time_max;
+  }
   /// Returns the bytes of inputs that may be repeated with the next update.
   [[nodiscard]] std::size_t get_input_size_max() const { return input_size_max_; }
 

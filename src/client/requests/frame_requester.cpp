@@ -70,9 +70,11 @@ TimePoint FrameRequester::send_requests(TimePoint now) {
   }
   const std::optional<Duration> overdue_time = protection_.overdue_time;
   const std::array streams{is_source_unreachable(now) ? nullptr : attempts_.get_source(), attempts_.get_twin()};
-  wake_time_ =
-      std::min({update_time, overdue_time ? resends_.request_resends(now, streams, lead, *overdue_time) : never,
-                second_requests_.send_requests(now, streams, conditions)});
+  wake_time_ = std::min(
+      {update_time,
+       overdue_time ? resends_.request_resends(now, streams, lead, *overdue_time, protection_.should_await_evidence)
+                    : never,
+       second_requests_.send_requests(now, streams, conditions)});
   return wake_time_;
 }
 

@@ -9,14 +9,20 @@ constexpr Duration request_cost = 2 * tick_period;
 }  // namespace
 
 TimePoint ResendRequester::get_resend_time(TimePoint now, const Stream& stream, const SentRequest& sent,
-                                           Duration overdue_time) const {
+                                           Duration overdue_time, bool should_await_evidence) const {
   const Tick tick = sent.request.tick;
   const TimePoint overdue_start_time =
       std::max(get_earliest_arrival(context_.timeline, stream, sent), sent.input_arrival_time) + overdue_time;
   const std::optional<FrameArrival> newest = stream.find_arrival(stream.get_newest_tick());
+  // Only a later frame tells a loss from a delay. All clients behind a shared queue would lengthen it by asking at
+  // once, so the request waits for that evidence while two resends would still be in time.
+  const TimePoint evidence_end_time =
+      should_await_evidence ? context_.timeline.get_arrival_deadline(tick) - 2 * sent.round_trip - tick_period
+                            : distant_past;
   // A frame that has missed its refresh is still needed by the later ones that have arrived and reference it.
   if (!newest || tick < newest->tick) {
-    return overdue_start_time;
+    // A stall releases its frames at once, and jitter then reorders them.
+    return std::max(overdue_start_time, std::min(newest ? newest->time + resend_interval : never, evidence_end_time));
   }
   const LinkEstimate& link = context_.link.get_estimate();
   const bool is_queued =
@@ -26,12 +32,12 @@ TimePoint ResendRequester::get_resend_time(TimePoint now, const Stream& stream, 
   }
   // While the downlink still delivers earlier frames, this one is delayed rather than lost.
   return std::max({overdue_start_time + (link.needs_pairs || link.is_narrow ? link.excess_delay : Duration{}),
-                   newest->time + tick_period,
+                   evidence_end_time, newest->time + tick_period,
                    stream.get_receive_time() + context_.rate.get_budget().transmission_time});
 }
 
 TimePoint ResendRequester::request_resends(TimePoint now, std::span<Stream* const> streams, Duration pose_lead,
-                                           Duration overdue_time) {
+                                           Duration overdue_time, bool should_await_evidence) {
   const ByteBudget& budget = context_.rate.get_budget();
   bool has_sent = false;
   bool lacks_cpu_time = false;
@@ -58,7 +64,8 @@ TimePoint ResendRequester::request_resends(TimePoint now, std::span<Stream* cons
     for (Tick tick = settled_tick + 1; tick <= context_.requested_tick; ++tick) {
       const SentRequest* sent = requests_.find_request(tick);
       const std::uint8_t missing_count = sent != nullptr ? stream->count_missing_shards(tick) : 0;
-      const TimePoint resend_time = missing_count > 0 ? get_resend_time(now, *stream, *sent, overdue_time) : never;
+      const TimePoint resend_time =
+          missing_count > 0 ? get_resend_time(now, *stream, *sent, overdue_time, should_await_evidence) : never;
       if (now >= std::max(resend_time, send_time_min_)) {
         resend.requests.push_back({sent->request, missing_count});
       }
@@ -74,7 +81,8 @@ TimePoint ResendRequester::request_resends(TimePoint now, std::span<Stream* cons
   if (has_sent) {
     allowance_.spend(now, request_cost);
     // All clients of an edge that lacks CPU time would spend their allowances at once, and leave it none for frames.
-    const Duration interval = lacks_cpu_time ? request_cost : resend_interval;
+    // A limited uplink has no room for such a burst either.
+    const Duration interval = lacks_cpu_time || context_.uplink.has_recent_limit() ? request_cost : resend_interval;
     send_time_min_ = std::max(now + interval + budget.transmission_time, allowance_.get_refill_time(request_cost));
   }
   return std::max(check_time, send_time_min_);
