@@ -69,6 +69,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [Pooled renderers on their own threads](renderer-pool.md)
 - [Engine processes](engine-processes.md)
 - [One CPU controller](cpu-controller.md)
+- [Spare capacity for optional work](spare-capacity.md)
 - [Admission](admission.md)
 - [Who bears an overload](overload-priority.md)
 - [The collapse at saturation](saturation.md)
