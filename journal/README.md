@@ -149,6 +149,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [The tests under sanitizers](sanitizers.md)
 - [Sanitizers](sanitizers.md)
 - [Load generator](load-generator.md)
+- [Stalls of the load generator's host](load-generator-stalls.md)
 - [Generated scenarios](scenario-generator.md)
 - [Link emulation outside the product](link-emulation-seam.md)
 - [The size of a run's summary, and the causes of gaps](summary-size.md)
