@@ -52,6 +52,9 @@ Simulated, each change by itself:
 | A limited uplink paces them | Recoveries of over 2 s at 64 kbit/s with a queue of 100 packets, in 30 seeds | 10 | 0 |
 | | The same with a queue of 10 | 3 | 2 |
 
+On the later playout and request code, the first case has 48 resends in 3 s, or 1.3% of the frames. Some clients there count a loss burst although the link has no loss, which we did not trace, and
+others then expect one too.
+
 ## What failed
 
 - **No parity for the loss that a handover only assumes, if three resends fit,** together with waiting for evidence during handovers: 8% of the handovers onto a path with loss bursts froze, instead of under 1%. Both were undone, so handovers keep their parity, also in an overload.

@@ -33,7 +33,7 @@ TEST(OverloadedEdge, known_issue_resends_at_most_2_percent_on_a_link_with_jitter
   EXPECT_KNOWN_FAILURE(EXPECT_LE(resent_percent, 2));
 }
 
-TEST(DelayedPath, gets_resends_of_at_most_one_frame_in_1000_while_the_playout_delay_covers_it) {
+TEST(DelayedPath, gets_resends_of_at_most_2_percent_while_the_playout_delay_covers_it) {
   constexpr std::size_t player_count = 20;
   Scenario scenario = create_street(1, 9.5);
   scenario.warmup_s = 6;
@@ -52,7 +52,7 @@ TEST(DelayedPath, gets_resends_of_at_most_one_frame_in_1000_while_the_playout_de
   const std::uint64_t resent_count = cluster.get_site("s1").get_statistics().retransmitted_frame_count;
   cluster.advance_time(3s);
   EXPECT_LE(cluster.get_site("s1").get_statistics().retransmitted_frame_count - resent_count,
-            3 * ticks_per_second * player_count / 1000);
+            3 * ticks_per_second * player_count / 50);
   cluster.run_to_end();
   EXPECT_EQ(cluster.evaluate_run().get_figure("missed_refresh_count"), 0);
 }

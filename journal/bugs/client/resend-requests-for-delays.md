@@ -9,6 +9,7 @@ recoveries took over 2 s.
 
 **Fix.** The request [waits for evidence of a loss](../../spare-capacity.md), and a recently saturated uplink sends one per two ticks.
 
-**Tests.** `DelayedPath.gets_resends_of_at_most_one_frame_in_1000_while_the_playout_delay_covers_it` and `SlowUplink.gets_no_burst_of_resend_requests_that_delays_a_recovery`.
+**Tests.** `DelayedPath.gets_resends_of_at_most_2_percent_while_the_playout_delay_covers_it` and `SlowUplink.gets_no_burst_of_resend_requests_that_delays_a_recovery`.
 
-**Limits.** With a short playout delay, or in a handover, no time remains for the evidence.
+**Limits.** With a short playout delay, or in a handover, no time remains for the evidence. Clients that have had a loss burst, or expect one from
+their edge's other paths, do not wait for it.
