@@ -111,8 +111,10 @@ Duration PlayoutController::choose_slack(TimePoint now, const PlayoutConditions&
     slack =
         std::max(gap + gap_margin, base_slack + from_seconds(burst_budget_share * to_seconds(tuning_.latency_budget)));
   } else if (has_long_tail) {
-    // The next frame reveals a burst, whose resend takes a round trip.
-    slack = std::max(gap + gap_margin, needs_resends ? base_slack + tick_period + conditions.round_trip : Duration{});
+    // The next frame reveals a burst, whose resend takes a round trip. The forecast rests on a few gaps, which may
+    // have lacked the jitter of the next.
+    slack = std::max(gap + gap_margin + conditions.link.jitter,
+                     needs_resends ? base_slack + tick_period + conditions.round_trip : Duration{});
   } else if (timing_.is_path_long && conditions.link.loss_share >= lossy_loss_share) {
     slack = base_slack + conditions.round_trip;
   }
