@@ -51,6 +51,7 @@ Simulated, each change by itself:
 | And for 5 ms after it, against reordering | The same | 27 | 2 |
 | A limited uplink paces them | Recoveries of over 2 s at 64 kbit/s with a queue of 100 packets, in 30 seeds | 10 | 0 |
 | | The same with a queue of 10 | 3 | 2 |
+| The playout delay adds the measured jitter to a forecast, about 3 ms | Seeds of six with missed refreshes, for stalls of 70 ms behind a device that is 72% busy | 4 | 0 |
 
 On the later playout and request code, the first case has 48 resends in 3 s, or 1.3% of the frames. Some clients there count a loss burst although the link has no loss, which we did not trace, and
 others then expect one too.

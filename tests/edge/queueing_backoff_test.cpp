@@ -18,6 +18,7 @@ class QueueingBackoffTest : public testing::Test {
     for (auto count = duration / update_interval; count > 0; --count) {
       backoff.update_state(now += update_interval, instance_count);
       paused_time += is_limited() ? update_interval : Duration{};
+      stopped_time += backoff.get_allowed_ratio() == 0 ? update_interval : Duration{};
     }
     return paused_time;
   }
@@ -34,6 +35,7 @@ class QueueingBackoffTest : public testing::Test {
   [[nodiscard]] bool is_limited() const { return backoff.get_allowed_ratio() < 1; }
 
   TimePoint now;
+  Duration stopped_time{};  ///< The total without any second renderings.
   QueueingBackoff backoff;
   std::array<TimePoint, instance_count> report_times{};
 };
@@ -49,6 +51,7 @@ TEST_F(QueueingBackoffTest, delays_for_under_1_percent_of_the_time_cause_no_paus
 TEST_F(QueueingBackoffTest, recurring_backlogs_pause_until_at_most_16_s_after_the_last) {
   repeat_worker_delay(200ms, 4s, 1);
   EXPECT_EQ(repeat_worker_delay(200ms, 4s, 20), 80s);
+  EXPECT_EQ(stopped_time, 80s);
   EXPECT_LE(advance_time(60s), 12s);
 }
 
