@@ -9,6 +9,7 @@ Each could therefore stop all frames: [a jump of the cost](bugs/consensus/cost-j
 
 The leader divides the size limit and the time limit among three queues (`EntryBudget`). Nothing in the log changes, so it works in format 8 too.
 A batch is indivisible, so its queue takes the excess as a debt. With one debt for the whole entry, taps would wait for batches.
+The debt is an estimate [only until its entry is applied](bugs/backend/estimated-debt-blocked-requests.md).
 
 ## Knowing a cost before the seal
 
@@ -20,7 +21,7 @@ No measurement of applied entries bounds the first one after a jump: 1,000 input
 | Use the mean or the latest entry instead of the cheapest | By reasoning, the same first entry, and each preemption would delay taps. |
 | The leader applies first, and cuts the entry at its deadline | Not built. It adds the apply time to each commit, and needs a rollback of the leader's state. |
 | A later entry says how many inputs of this one count | Not built. Followers would wait for the leader's apply and another commit. |
-| Run a sample of the queued inputs, and discard its changes | Chosen. No gap in either case. |
+| Run a sample of the queued inputs, and discard its changes | Chosen. No gap in either case. [Only thread-safe rules permit it](bugs/state/sample-ran-serial-rules.md); the results below date from when all were sampled. |
 
 A sample runs when its input arrives, not at the seal, and again if it is unexpectedly slow, since preemption rarely hits both runs. Samples only end an entry that they put at over four
 ticks: a rare costly input would otherwise cut most entries short. The estimate rises once the last sample and the last entry agree, which neither a preemption nor one costly input causes.

@@ -102,8 +102,8 @@ class GameLogic {
 
   /// Return true if apply_input() and predict_input_target() change nothing but their World, not even a cache or a
   /// counter. A node then runs expensive inputs on several threads, with exactly the result of running them in log
-  /// order. Whatever this returns, a node may call apply_input() more than once for an input, and keeps the changes of
-  /// at most one call. See docs/rules.md.
+  /// order. It may call apply_input() more than once for an input, and keeps the changes of at most one call. See
+  /// docs/rules.md.
   [[nodiscard]] virtual bool is_thread_safe() const { return false; }
 
   /// At least 1. Raise it with every change that can alter a result, and keep the earlier rules in

@@ -44,6 +44,7 @@ class ObservedGame::ObservedRules final : public GameLogic {
   void close_session(World& world, api::SessionId session_id) const override {
     rules_.close_session(world, session_id);
   }
+  [[nodiscard]] bool is_thread_safe() const override { return rules_.is_thread_safe(); }
   [[nodiscard]] std::uint32_t get_rules_version() const override { return rules_.get_rules_version(); }
   [[nodiscard]] const GameLogic* get_previous_rules() const override { return previous_rules_.get(); }
   void migrate_state(World& world, std::span<const EntityId> entity_ids) const override {

@@ -60,7 +60,7 @@ EntryCost CommandQueue::pay_debt(const EntryCost& allowance, TickCount tick_coun
 }
 
 EntryCost CommandQueue::take_commands(const EntryCost& allowance, TickCount tick_count, std::uint64_t input_number,
-                                      std::vector<Command>& output) {
+                                      std::vector<Command>& output, TimeCharge& charge) {
   const EntryCost payment = pay_debt(allowance, tick_count);
   if (!debt_.is_zero()) {
     return payment;
@@ -69,8 +69,14 @@ EntryCost CommandQueue::take_commands(const EntryCost& allowance, TickCount tick
   for (const auto command : selection.commands) {
     output.push_back(remove_command(command));
   }
+  charge = {(allowance - payment).time, selection.cost.time};
   debt_ = payment + selection.cost - allowance;
   return (payment + selection.cost).limit_to(allowance);
+}
+
+void CommandQueue::correct_debt(const TimeCharge& charge, Duration measured_time) {
+  const Duration correction = std::max(measured_time, charge.allowance) - std::max(charge.estimate, charge.allowance);
+  debt_.time = std::max(debt_.time + correction, Duration{});
 }
 
 std::vector<Command> CommandQueue::take_expired_commands(Tick tick) {

@@ -24,6 +24,12 @@ struct QueuedCommand {
   Tick expiry_tick = std::numeric_limits<std::uint64_t>::max();
 };
 
+/// The time that a queue's commands had in one entry, and the time that they were expected to take.
+struct TimeCharge {
+  Duration allowance{};
+  Duration estimate{};
+};
+
 /// Passes commands to entries in their order of arrival. A command is indivisible, so the first one may exceed the
 /// queue's allowance. The excess is a debt, which later allowances pay before the next command leaves.
 class CommandQueue {
@@ -34,9 +40,12 @@ class CommandQueue {
   [[nodiscard]] EntryCost compute_demand(const EntryCost& limit, std::uint64_t input_number) const;
   /// Pays off debt with the allowance of an entry that spans tick_count ticks. Returns how much of it that has used.
   EntryCost pay_debt(const EntryCost& allowance, TickCount tick_count);
-  /// Like pay_debt(), and appends the commands that fit the remainder to output.
+  /// Like pay_debt(), and appends the commands that fit the remainder to output. Their time is an estimate until
+  /// correct_debt() gets charge.
   EntryCost take_commands(const EntryCost& allowance, TickCount tick_count, std::uint64_t input_number,
-                          std::vector<Command>& output);
+                          std::vector<Command>& output, TimeCharge& charge);
+  /// Replaces the estimate of charge in the debt by measured_time.
+  void correct_debt(const TimeCharge& charge, Duration measured_time);
   /// Removes and returns those whose expiry_tick is at most tick.
   [[nodiscard]] std::vector<Command> take_expired_commands(Tick tick);
 

@@ -9,7 +9,7 @@ namespace twinrender {
 
 /// Runs a sample of a leader's queued inputs and discards their changes. Applied entries show a jump of the cost only
 /// once every node has had to apply it, whereas a sample shows it before the seal. Inputs are numbered from 1 in their
-/// order of arrival.
+/// order of arrival. Only thread-safe rules permit additional calls. For others, the last applied entry is the sample.
 class InputSampler {
  public:
   explicit InputSampler(const LogicState& state) : state_(state) {}
@@ -20,6 +20,8 @@ class InputSampler {
   void sample_input(std::uint64_t number, const SessionInput& input);
   /// Returns the input after which an entry must end, if the samples fill it.
   [[nodiscard]] std::optional<std::uint64_t> find_last_number() const;
+  /// Returns how many inputs may follow the first dequeued_count in one entry, in case their cost has jumped.
+  [[nodiscard]] std::size_t compute_input_count_max(std::uint64_t dequeued_count) const;
   /// Reports that the inputs up to number have left the queue.
   void remove_samples(std::uint64_t number);
   /// Returns the elapsed time per input, if an entry has measured it. A preempted entry or a single costly sample does
@@ -32,6 +34,7 @@ class InputSampler {
     Duration time{};
   };
 
+  [[nodiscard]] bool can_sample() const;
   [[nodiscard]] Duration measure_input(const GameLogic& logic, const SessionInput& input);
 
   const LogicState& state_;

@@ -108,10 +108,11 @@ QueuedCommand Sequencer::describe_command(const Command& command, std::size_t si
                         },
                         [&](const FinishCloseCommand&) { queued.meter = &meters.closes; },
                         [&](const BackendCommand& request) {
-                          const auto* batch = std::get_if<CommandBatch>(&request.operation);
-                          queued.meter = &meters.backend_commands;
-                          queued.call_count = batch != nullptr ? batch->payloads.size() : 0;
-                          queued.expiry_tick = sealed_tick_ + queue_timeout_tick_count;
+                          if (const auto* batch = std::get_if<CommandBatch>(&request.operation)) {
+                            queued.meter = &meters.backend_commands;
+                            queued.call_count = batch->payloads.size();
+                            queued.expiry_tick = sealed_tick_ + queue_timeout_tick_count;
+                          }
                         },
                         [](const auto&) {}},
              command);
@@ -120,7 +121,7 @@ QueuedCommand Sequencer::describe_command(const Command& command, std::size_t si
 
 bool Sequencer::try_queue_command(const Command& command, std::size_t size) {
   QueuedCommand queued = describe_command(command, size);
-  if (std::holds_alternative<BackendCommand>(command)) {
+  if (queued.meter != nullptr && std::holds_alternative<BackendCommand>(command)) {
     return backend_queue_.try_add_command(std::move(queued));
   }
   // A close needs a live instance, which a later attach or detach would end.
@@ -233,9 +234,8 @@ std::size_t Sequencer::compute_input_count_max(Duration time) const {
   const std::optional<Duration> input_time = estimate_input_time();
   const std::size_t growth_count_max = std::max(count_inputs(unmeasured_input_time_max, input_time),
                                                 2 * state_.get_input_applier().get_measured_input_count());
-  const std::size_t count = std::min({count_inputs(time, input_time), growth_count_max, input_count_max_});
-  const std::optional<std::uint64_t> last_number = sampler_.find_last_number();
-  return last_number ? std::min(count, *last_number - dequeued_input_count_) : count;
+  return std::min({count_inputs(time, input_time), growth_count_max, input_count_max_,
+                   sampler_.compute_input_count_max(dequeued_input_count_)});
 }
 
 std::size_t Sequencer::compute_late_backend_size(TimePoint now) {
@@ -282,11 +282,12 @@ std::vector<Sequencer::QueuedInput> Sequencer::dequeue_commands(TimePoint now, T
   budget.add_cost(input_cost.limit_to(input_allowance));
 
   std::vector<Command> commands;
-  budget.add_cost(
-      session_queue_.take_commands(budget.get_allowance(backend_demand), tick_count, dequeued_input_count_, commands));
+  budget.add_cost(session_queue_.take_commands(budget.get_allowance(backend_demand), tick_count, dequeued_input_count_,
+                                               commands, entry.session_charge));
   const std::size_t backend_size = backend_queue_.get_size();
-  is_backend_waiting ? backend_queue_.pay_debt(budget.get_allowance(), tick_count)
-                     : backend_queue_.take_commands(budget.get_allowance(), tick_count, 0, commands);
+  is_backend_waiting
+      ? backend_queue_.pay_debt(budget.get_allowance(), tick_count)
+      : backend_queue_.take_commands(budget.get_allowance(), tick_count, 0, commands, entry.backend_charge);
   entry.backend_size = backend_size - backend_queue_.get_size();
   for (const Command& command : commands) {
     append_command(command);
@@ -376,6 +377,8 @@ void Sequencer::discard_last_entry() {
   std::ignore = dequeue_inputs(input_records_.size(), queued_inputs_.size(), sealed_entries_.back());
   input_records_.clear();
   erase_keys(session_queue_.take_expired_commands(std::numeric_limits<std::uint64_t>::max()));
+  session_queue_.correct_debt(sealed_entries_.back().session_charge, {});
+  backend_queue_.correct_debt(sealed_entries_.back().backend_charge, {});
   is_holding_report_lost_ = true;
   session_changes_.discard_last_entry();
   // Repeats of the inputs that remain in flight are accepted again, and only a whole sequence identifies them.
@@ -397,6 +400,9 @@ std::optional<TimePoint> Sequencer::retire_entry(Tick tick) {
     retired_session_ids_.insert(retired_session_ids_.end(), entry.input_session_ids.begin(),
                                 entry.input_session_ids.end());
     retire_keys(entry);
+    const CallMeters& meters = state_.get_call_meters();
+    session_queue_.correct_debt(entry.session_charge, meters.joins.get_entry_time() + meters.closes.get_entry_time());
+    backend_queue_.correct_debt(entry.backend_charge, meters.backend_commands.get_entry_time());
     session_changes_.retire_entry();
   }
   return seal_time;

@@ -10,7 +10,7 @@ namespace twinrender {
 
 /// Collects the commands of one leader's term into entries, without the repeats that are applied or in flight.
 /// The commands that run the rules share an EntryBudget, and the excess waits in order of arrival: inputs in one queue,
-/// joins and closes in another, and a backend's requests in a third. A close also waits for its session's inputs. All
+/// joins and closes in another, and a backend's batches in a third. A close also waits for its session's inputs. All
 /// sizes are those of Command records, although an entry holds most inputs as the shorter IndexedInput.
 class Sequencer {
  public:
@@ -70,6 +70,8 @@ class Sequencer {
     std::vector<SessionId> input_session_ids;
     std::vector<CommandKey> keys;
     std::size_t backend_size = 0;
+    TimeCharge session_charge;
+    TimeCharge backend_charge;
     bool is_filled_by_samples = false;
   };
 

@@ -29,7 +29,9 @@ class CallbackGame : public MarkerGame {
   void apply_backend_command(World& /*world*/, std::string_view /*producer*/, ByteView /*payload*/) const override {
     backend_callback();
   }
+  [[nodiscard]] bool is_thread_safe() const override { return is_declared_thread_safe; }
 
+  bool is_declared_thread_safe = false;
   std::function<void(World&, SessionId)> join_callback = [](World&, SessionId) {};
   std::function<void()> close_callback = [] {};
   std::function<void()> backend_callback = [] {};
@@ -102,6 +104,18 @@ class LogicLoad : public testing::Test, public CallbackBuilds, public FeedCluste
         now, OperationRequest{CommandBatch{fmt::format("p{}", producer_index), first_sequence,
                                            std::vector(command_count, Bytes(batch_payload_size_max / command_count))},
                               std::move(callback)});
+  }
+
+  /// Returns the time until the first node has answered, or 1 h if it refuses operation.
+  Duration measure_request_time(decltype(OperationRequest::operation) operation) {
+    const auto result = std::make_shared<std::optional<BackendResult>>();
+    OperationRequest request{std::move(operation), [result](const BackendResult& value) { *result = value; }};
+    const TimePoint start_time = now;
+    nodes[0]->logic->handle_backend_request(now, std::move(request));
+    while (!*result) {
+      run_for(1ms);
+    }
+    return (*result)->error == BackendError::unavailable ? 1h : now - start_time;
   }
 
   Duration measure_backup_time() {
@@ -199,6 +213,8 @@ TEST_F(LogicLoad, simultaneous_costly_closes_leave_the_feed_running) {
 }
 
 TEST_F(LogicLoad, inputs_joins_and_batches_share_the_time_of_an_entry) {
+  // Only samples show the cost of the first inputs.
+  rules.is_declared_thread_safe = true;
   constexpr std::uint32_t session_count = 200;
   join_sessions(1, session_count);
   run_for(500ms);
@@ -221,6 +237,25 @@ TEST_F(LogicLoad, inputs_joins_and_batches_share_the_time_of_an_entry) {
   EXPECT_GT(statistics.applied_input_count, 200U);
   EXPECT_GT(statistics.session_count - session_count, 200U);
   EXPECT_GT(statistics.backend_command_count, 200U);
+}
+
+TEST_F(LogicLoad, free_batch_after_one_slow_command_delays_no_other_batch) {
+  rules.backend_callback = [this] { add_processing_time(10ms); };
+  ASSERT_LT(measure_request_time(CommandBatch{"slow", 1, {Bytes(1)}}), 100ms);
+  rules.backend_callback = [] {};
+  ASSERT_LT(measure_request_time(CommandBatch{"free", 1, std::vector(batch_command_count_max, Bytes(1))}), 100ms);
+  EXPECT_LT(measure_request_time(CommandBatch{"other", 1, {Bytes(1)}}), 100ms);
+}
+
+TEST_F(LogicLoad, request_without_calls_of_the_rules_passes_waiting_batches) {
+  rules.backend_callback = [this] { add_processing_time(1ms); };
+  for (std::size_t index = 0; index < 40; ++index) {
+    nodes[0]->logic->handle_backend_request(
+        now, OperationRequest{CommandBatch{fmt::format("p{}", index), 1, std::vector(40, Bytes(1))},
+                              [](const BackendResult&) {}});
+  }
+  run_for(100ms);
+  EXPECT_LT(measure_request_time(SessionRevocation{}), 200ms);
 }
 
 TEST_F(LogicLoad, repeat_of_an_applied_batch_does_not_enter_the_log) {

@@ -3,6 +3,7 @@
 
 #include "logic/load_controller.h"
 #include "support/feed_cluster.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -66,6 +67,7 @@ class ExpensiveGame final : public MarkerGame {
     return {};
   }
   void apply_input(World& world, api::SessionId, ByteView) const override {
+    ++call_count;
     entry_time_ = (std::exchange(entry_tick_, world.get_tick()) == world.get_tick() ? entry_time_ : 0ms) + input_time;
     const bool is_preempted = entry_time_ % time_slice < input_time;
     cluster->add_processing_time(input_time + (is_preempted ? preemption_time : 0ms));
@@ -74,8 +76,11 @@ class ExpensiveGame final : public MarkerGame {
     cluster->add_processing_time(timer_time);
     world.set_timer(id, world.get_tick() + 1);
   }
+  [[nodiscard]] bool is_thread_safe() const override { return is_declared_thread_safe; }
 
   FeedCluster* cluster = nullptr;
+  bool is_declared_thread_safe = false;  ///< The nodes have no apply threads, so it only permits samples.
+  mutable std::uint64_t call_count = 0;  ///< Of apply_input().
   Duration input_time{};
   Duration timer_time{};
   Duration preemption_time{};  ///< After each time slice of an entry's inputs.
@@ -97,8 +102,9 @@ struct OverloadCase {
 struct ExpensiveCluster {
   static constexpr std::uint32_t session_count = 2000;
 
-  ExpensiveCluster() {
+  explicit ExpensiveCluster(bool is_thread_safe = false) {
     for (std::size_t index = 0; index < games.size(); ++index) {
+      games[index].is_declared_thread_safe = is_thread_safe;
       games[index].cluster = &cluster;
       cluster.restart_node(index, games[index]);
     }
@@ -164,7 +170,7 @@ TEST(ExpensiveInputs, slow_entry_after_free_inputs_collects_no_entry_of_all_wait
 }
 
 TEST(ExpensiveInputs, jump_from_free_to_5_ms_delays_no_tick_by_over_200_ms) {
-  ExpensiveCluster fixture;
+  ExpensiveCluster fixture(true);
   auto& [games, cluster] = fixture;
   fixture.offer_inputs(1s);
   LogicNode& leader = *cluster.nodes[cluster.find_leader()]->logic;
@@ -180,6 +186,75 @@ TEST(ExpensiveInputs, jump_from_free_to_5_ms_delays_no_tick_by_over_200_ms) {
   EXPECT_LE(cluster.take_longest_gap(), 3 * tick_period);
   EXPECT_GE(5ms * (leader.get_statistics().applied_input_count - first_input_count), 1s);
   EXPECT_EQ(leader.get_consensus().get_status().term, term);
+}
+
+TEST(ExpensiveInputs, rules_that_are_not_thread_safe_run_once_per_input) {
+  ExpensiveCluster fixture;
+  fixture.offer_inputs(500ms);
+  fixture.cluster.run_for(1s);
+  for (std::size_t index = 0; index < fixture.games.size(); ++index) {
+    EXPECT_GT(fixture.games[index].call_count, ExpensiveCluster::session_count);
+    EXPECT_EQ(fixture.games[index].call_count,
+              fixture.cluster.nodes[index]->logic->get_statistics().applied_input_count);
+  }
+}
+
+/// Returns the longest gap after the inputs of sessions rise from no cost to input_time, without samples.
+Duration measure_unsampled_jump_gap(std::uint32_t free_session_count, std::uint32_t session_count,
+                                    Duration input_time) {
+  ExpensiveCluster fixture;
+  fixture.offer_inputs(1s, free_session_count);
+  for (ExpensiveGame& node_game : fixture.games) {
+    node_game.input_time = input_time;
+  }
+  std::ignore = fixture.cluster.take_longest_gap();
+  fixture.offer_inputs(2 * tick_period, free_session_count == 1 ? session_count : free_session_count);
+  fixture.offer_inputs(4s, session_count);
+  return fixture.cluster.take_longest_gap();
+}
+
+TEST(ExpensiveInputs, jump_without_samples_lengthens_only_the_first_entry) {
+  EXPECT_LE(measure_unsampled_jump_gap(100, 2000, 2ms), 100 * 2ms + 100ms);
+  EXPECT_LE(measure_unsampled_jump_gap(1, 2000, 1ms), unmeasured_input_count_max * 1ms + 100ms);
+}
+
+TEST(ExpensiveInputs, known_issue_jump_of_2000_inputs_without_samples_leaves_the_feed_running) {
+  const Duration gap = measure_unsampled_jump_gap(2000, 2000, 1ms);
+  EXPECT_KNOWN_FAILURE(EXPECT_LE(gap, 500ms));
+}
+
+TEST(ExpensiveInputs, sample_of_75_ms_causes_no_election) {
+  ExpensiveCluster fixture(true);
+  auto& [games, cluster] = fixture;
+  LogicNode& leader = *cluster.nodes[cluster.find_leader()]->logic;
+  const std::uint64_t term = leader.get_consensus().get_status().term;
+  fixture.offer_inputs(10 * tick_period, 31);
+  // Some of these inputs are samples, and free ones precede each.
+  for (int index = 0; index < 33; ++index) {
+    fixture.offer_inputs(2 * tick_period, 2);
+    cluster.run_for(100ms);
+    std::ranges::for_each(games, [](ExpensiveGame& node_game) { node_game.input_time = 75ms; });
+    fixture.offer_inputs(2 * tick_period, 1);
+    cluster.run_for(300ms);
+    std::ranges::for_each(games, [](ExpensiveGame& node_game) { node_game.input_time = 0ms; });
+  }
+  EXPECT_EQ(leader.get_consensus().get_status().term, term);
+}
+
+TEST(ExpensiveInputs, leader_that_dies_in_a_long_entry_is_replaced_within_2_s) {
+  constexpr Duration entry_time = 1300ms;
+  ExpensiveCluster fixture;
+  auto& [games, cluster] = fixture;
+  cluster.move_leader_from_first_node();
+  const std::size_t leader_index = cluster.find_leader();
+  std::ranges::for_each(games, [&](ExpensiveGame& node_game) { node_game.input_time = entry_time; });
+  fixture.offer_inputs(2 * tick_period, 1);
+  cluster.run_for(300ms);
+  cluster.kill_node(leader_index);
+  cluster.run_for(1600ms);
+  EXPECT_TRUE(std::ranges::any_of(cluster.nodes, [](const auto& node) {
+    return node->logic && node->logic->get_consensus().get_status().is_ready_leader;
+  }));
 }
 
 TEST(ExpensiveInputs, long_entries_cause_no_election) {

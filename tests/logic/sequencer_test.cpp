@@ -174,6 +174,9 @@ class IndexedInputTest : public SequencerTest {
     for (SessionId id = 3; id <= session_count; ++id) {
       commands.insert(commands.end(), {make_join(id, 10), make_tap(id, 1)});
     }
+    // One measured run of all inputs lets an entry take as many.
+    std::ranges::stable_partition(
+        commands, [](const Command& command) { return !std::holds_alternative<InputCommand>(command); });
     apply_commands(commands);
     sealed_tick = state.get_tick();
   }

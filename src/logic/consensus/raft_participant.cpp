@@ -17,6 +17,8 @@ constexpr Duration search_cooldown = 30s;
 constexpr Duration parallel_vote_latency_min = 15ms;
 /// A peer may take this many times as long as this node to apply an entry.
 constexpr int peer_apply_time_factor = 2;
+/// A peer gets no more than this for an entry unless this node needs more, so that a failover takes under 2 s.
+constexpr Duration peer_apply_time_max = 1s;
 /// The timeouts allow for entries of up to this time.
 constexpr Duration ordinary_apply_time_max = 25ms;
 
@@ -99,9 +101,11 @@ void RaftParticipant::record_apply_time(TimePoint now, Duration apply_time) {
   if (apply_time <= ordinary_apply_time_max) {
     return;
   }
-  const TimePoint end_time = now + peer_apply_time_factor * apply_time;
+  const TimePoint end_time =
+      now + std::max(apply_time, std::min(peer_apply_time_factor * apply_time, peer_apply_time_max));
   if (leader_) {
-    leader_->expect_silence_until(end_time);
+    leader_->expect_silence_until(
+        std::min(now + peer_apply_time_factor * apply_time, end_time + RaftCore::quorum_timeout));
   } else if (leader_id_ != 0) {
     election_timer_.expect_silence_until(end_time);
   }
