@@ -22,16 +22,18 @@ bool InputSampler::can_sample() const {
   return logic != nullptr && logic->is_thread_safe();
 }
 
-std::size_t InputSampler::compute_input_count_max(std::uint64_t dequeued_count) const {
+std::size_t InputSampler::count_filling_inputs(std::uint64_t dequeued_count) const {
   if (const std::optional<std::uint64_t> last_number = find_last_number()) {
     return *last_number - dequeued_count;
   }
-  if (can_sample()) {
-    return entry_input_size_max;
-  }
-  const InputApplier& applier = state_.get_input_applier();
-  return std::min(count_inputs(sampled_entry_time_max, applier.get_last_input_time()),
-                  std::max(unmeasured_input_count_max, input_count_growth_max * applier.get_measured_input_count()));
+  return can_sample() ? entry_input_size_max
+                      : count_inputs(sampled_entry_time_max, state_.get_input_applier().get_last_input_time());
+}
+
+std::size_t InputSampler::compute_input_count_max(std::uint64_t dequeued_count) const {
+  const std::size_t growth_count_max = std::max(
+      unmeasured_input_count_max, input_count_growth_max * state_.get_input_applier().get_measured_input_count());
+  return std::min(count_filling_inputs(dequeued_count), can_sample() ? entry_input_size_max : growth_count_max);
 }
 
 std::optional<std::uint64_t> InputSampler::find_next_number() const {

@@ -18,8 +18,8 @@ class InputSampler {
   [[nodiscard]] std::optional<std::uint64_t> find_next_number() const;
   /// number must be the result of find_next_number().
   void sample_input(std::uint64_t number, const SessionInput& input);
-  /// Returns the input after which an entry must end, if the samples fill it.
-  [[nodiscard]] std::optional<std::uint64_t> find_last_number() const;
+  /// Returns how many inputs after the first dequeued_count fill an entry, according to the samples.
+  [[nodiscard]] std::size_t count_filling_inputs(std::uint64_t dequeued_count) const;
   /// Returns how many inputs may follow the first dequeued_count in one entry, in case their cost has jumped.
   [[nodiscard]] std::size_t compute_input_count_max(std::uint64_t dequeued_count) const;
   /// Reports that the inputs up to number have left the queue.
@@ -35,6 +35,8 @@ class InputSampler {
   };
 
   [[nodiscard]] bool can_sample() const;
+  /// Returns the input after which an entry must end, if the samples fill it.
+  [[nodiscard]] std::optional<std::uint64_t> find_last_number() const;
   [[nodiscard]] Duration measure_input(const GameLogic& logic, const SessionInput& input);
 
   const LogicState& state_;

@@ -268,13 +268,13 @@ std::vector<Sequencer::QueuedInput> Sequencer::dequeue_commands(TimePoint now, T
   // The entry that its samples have filled must be measured before the next inputs follow it.
   const bool are_inputs_waiting =
       are_inputs_held(entry.tick) || std::ranges::any_of(sealed_entries_, &EntryRecord::is_filled_by_samples);
-  const std::optional<std::uint64_t> last_sampled_number = sampler_.find_last_number();
+  const std::size_t filling_count = sampler_.count_filling_inputs(dequeued_input_count_);
   std::vector<QueuedInput> inputs =
       dequeue_inputs(are_inputs_waiting ? 0 : std::max<std::size_t>(input_allowance.size, 1),
                      compute_input_count_max(input_allowance.time), entry);
   // Inputs that are known to be costly reach that sample in small entries.
-  entry.is_filled_by_samples = last_sampled_number == dequeued_input_count_ &&
-                               inputs.size() < count_inputs(input_allowance.time, estimate_input_time());
+  entry.is_filled_by_samples =
+      inputs.size() == filling_count && inputs.size() < count_inputs(input_allowance.time, estimate_input_time());
   EntryCost input_cost{.time = estimate_input_time().value_or(0ns) * std::ssize(inputs)};
   for (const QueuedInput& input : inputs) {
     input_cost.size += input.size;

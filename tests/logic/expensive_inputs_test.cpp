@@ -218,6 +218,24 @@ TEST(ExpensiveInputs, jump_without_samples_lengthens_only_the_first_entry) {
   EXPECT_LE(measure_unsampled_jump_gap(1, 2000, 1ms), unmeasured_input_count_max * 1ms + 100ms);
 }
 
+TEST(ExpensiveInputs, jump_without_samples_collects_no_backlog_of_entries_while_followers_apply_it) {
+  ExpensiveCluster fixture;
+  auto& [games, cluster] = fixture;
+  fixture.offer_inputs(1s, 200);
+  for (std::size_t index = 0; index < games.size(); ++index) {
+    games[index].input_time = index == cluster.find_leader() ? 2ms : 3ms;
+  }
+  const TimePoint start_time = cluster.now;
+  const Tick start_tick = cluster.version->get_tick();
+  Duration lag_max{};
+  while (cluster.now < start_time + 4s) {
+    fixture.offer_inputs(2 * tick_period, cluster.now == start_time ? 200 : ExpensiveCluster::session_count);
+    const auto tick_count = static_cast<std::int64_t>(cluster.version->get_tick() - start_tick);
+    lag_max = std::max(lag_max, cluster.now - start_time - get_tick_duration(tick_count));
+  }
+  EXPECT_LE(lag_max / 1ms, 200 * 3 + 150);
+}
+
 TEST(ExpensiveInputs, known_issue_jump_of_2000_inputs_without_samples_leaves_the_feed_running) {
   const Duration gap = measure_unsampled_jump_gap(2000, 2000, 1ms);
   EXPECT_KNOWN_FAILURE(EXPECT_LE(gap, 500ms));
