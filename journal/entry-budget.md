@@ -71,6 +71,10 @@ Giving an entry the budget of up to three missed ticks showed no gain, and was n
 | Free rules | 154,300, 145,400 | 152,300, 154,100 |
 | 2 µs | 96,700, 116,900 | 106,900, 110,100 |
 
+The loss is probably real. Later, eight alternating pairs with 2 µs applied a mean of 104,200 inputs per second before the budget and 86,700 with it, and all eight were lower, while the hypervisor took 13%.
+At 7%, two runs before had 111,900, and four with it 109,200. One suspect is that cold caches lengthen every sample, so that each preempted entry raises the estimate.
+Raising it only for a fourfold rise gave 115,300 in four runs. Runs differ by up to 25%, so that proves nothing, and it was not kept.
+
 ## What remains
 
 Timers lower the time limit, but [are not bounded](apply-time-limit.md#timers-stay-unbounded), and neither are the closes of expired sessions. The work that a join causes in the feed is not measured.
