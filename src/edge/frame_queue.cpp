@@ -23,6 +23,8 @@ constexpr Duration stall_recovery_time = 250ms;
 constexpr Duration throttle_delay = 2 * tick_period;
 /// The polls without a waiting frame that release all instances. The load of each returns only a round trip later.
 constexpr std::size_t release_poll_count = 64;
+/// The load of a released instance has returned after this time.
+constexpr Duration release_response_time = 100ms;
 /// A handover's freeze counts for this long after the switch.
 constexpr Duration handover_window = 1s;
 
@@ -103,6 +105,7 @@ void FrameQueue::update_throttling(TimePoint now,
         entries_, {}, [](const Entry& other) { return std::pair(!other.is_throttled, other.admission_rank); });
     has_throttled_instances_ = entry != entries_.end() && std::exchange(entry->is_throttled, false);
     if (has_throttled_instances_) {
+      release_time_ = now;
       set_throttled(entry - entries_.begin(), false);
     }
   }
@@ -136,7 +139,11 @@ std::span<const DueFrame> FrameQueue::collect_due_frames(TimePoint now, Tick sta
     // The slack covers a short backlog, unless a send queue or a quota's stall takes a part of it.
     const Duration tolerated_time = expected_delay > Duration{} ? Duration{} : tick_period;
     if (deferral_start_time_ == never) {
-      deferral_start_time_ = std::max(now + tolerated_time, stall_time_ + stall_recovery_time);
+      // A backlog that released instances bring back continues the previous one, so the oldest sessions stay out of it.
+      deferral_start_time_ = now - release_time_ < release_response_time
+                                 ? previous_deferral_start_time_
+                                 : std::max(now + tolerated_time, stall_time_ + stall_recovery_time);
+      previous_deferral_start_time_ = deferral_start_time_;
     }
     prioritize_frames(now);
   } else {

@@ -80,6 +80,8 @@ class FrameQueue {
   bool has_throttled_instances_ = false;
   TimePoint stall_time_ = distant_past;    ///< When a poll was last overdue by more than poll_interval_.
   TimePoint deferral_start_time_ = never;  ///< never without a backlog.
+  TimePoint previous_deferral_start_time_ = distant_past;
+  TimePoint release_time_ = distant_past;  ///< When the throttling of an instance last ended.
   /// When the next poll is expected, or never if no frame is pending.
   TimePoint next_poll_time_ = never;
 };

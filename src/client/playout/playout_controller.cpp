@@ -84,7 +84,7 @@ Duration PlayoutController::choose_slack(TimePoint now, const PlayoutConditions&
       std::max(measured_delay, conditions.expected_gap <= slack_max ? conditions.expected_gap : Duration{});
   const bool needs_resends = conditions.link.has_long_bursts() && tuning_.is_retransmission_enabled;
   const Duration jitter_margin = get_jitter_margin(conditions.link);
-  const bool has_recurring_delays = measured_delay + gap_margin > base_slack + jitter_margin;
+  const bool has_recurring_delays = measured_delay > base_slack + jitter_margin;
   const bool has_long_tail = has_recurring_delays || gap > base_slack + jitter_margin || needs_resends;
   // A new path shows too few bursts before the switch to measure their length.
   has_overlap_burst_ = conditions.is_near_handover && tuning_.is_retransmission_enabled &&
