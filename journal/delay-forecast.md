@@ -20,6 +20,7 @@ edges, 0.8 to 6.4% of the refreshes were missed, and 15 to 61% of the handovers 
 - **The lead rises by 1 ms in 3 ms** on an edge that is late or states a forecast, also near a handover. A join takes it at once.
 - **A long path takes three quarters of the budget** for any forecast. On 63 machines, half of the missed refreshes had had less than that.
 - **The worker keeps the order by deadline for 250 ms** after a poll that is 4 ms late. That took 8 ms before, and handovers had priority at once.
+- **A backlog within three ticks of a release continues the previous deferral.** Released sessions otherwise restarted it again and again: of 12 sessions at 144% load, the 4 oldest were unaffected, and now at least 6. The test of a third of a core fails with 100 ms.
 
 ## Each change's own gain
 
@@ -35,17 +36,13 @@ summed over the seeds. *Old rules* is the new code with the old thresholds.
 | No deferral after a stall of 4 ms | 56%, 20 riders, 12 seeds | 996, 21 of 218 | 56, 0 of 219 |
 | Four times the length, not three | The same | 56, 0 | 23, 0 |
 | No priority for handovers in those 250 ms | 50%, 50 riders, 12 seeds | 107, 15 of 554 | 9, 0 of 556 |
-| The delays that half of a worker's sessions report | No theft; all paths stall for up to 22 ms, 15 times per second; 8 seeds | 79, 18 of 400 | 18, 3 of 400 |
-| Playout delay as soon as the forecast and its margin exceed 26 ms | The same, without those reports | 88, 19 | 79, 18 |
-
-The last two rows also had the client's round trips, which were dropped.
 
 **A step of the lead is worse than no playout delay at all,** and so was the ramp at first, on a nearly saturated host. The cause was the queue: a backlog deferred the newest sessions,
 whose frames were due, for the early requests of the others. Without any deferral, 1,201 missed refreshes became 22.
 
 ## Real processes
 
-Alternating runs on a virtual machine with 32 cores and no stolen time. *Before* is da5d9107. *After* also has the day's other changes, such as the [balance of workers](worker-balance.md). A real-time process
+Alternating runs on a virtual machine with 32 cores and no stolen time. *Before* is da5d9107. *After* had the three attempts below that concern shared paths, the margin and quotas, which were dropped later, and other changes, such as the [balance of workers](worker-balance.md). A real-time process
 takes its share of the edge host's cores for 10 s. Cells are the missed refreshes in percent, and the frozen handovers, of about 300 and 120 after the change.
 
 | Set-up | Seed | Before | After | Load before the theft, after the change |
@@ -73,7 +70,10 @@ Sessions per edge core fell from 578 to 605 to 543 to 564. The balance of worker
 | --- | --- |
 | Every frame's wait as a delay | Added lead makes more frames due at once, so an edge at 80% load sustained its own forecast. |
 | Waits of over a tick | 5 missed refreshes against 7. A saturated edge then spent its first second on lead, and displayed 85% of its supply, not 90%. |
-| The client's round trips, for delays under 26 ms | Stalls of up to 22 ms on all radios: 18 missed against 42. It took 2 ms of jitter for recurring delays unless twice the jitter was subtracted, and a recovery on 96 kbit/s then still took 2.4 s. Dropped, so one radio's short stalls remain unforeseen. |
+| The client's round trips, for delays under 26 ms | Stalls of up to 22 ms on all radios: 18 missed against 42. It took 2 ms of jitter for recurring delays unless twice the jitter was subtracted, and a recovery on 96 kbit/s then still took 2.4 s. Dropped, so a path's short stalls remain unforeseen. |
+| The delays that half of a worker's sessions report | The same stalls: 18 against 79. On a path with 1.8 times the needed capacity, the edge then sent 1.8 times its bytes, probably as second renderings. Dropped. |
+| Playout delay once the forecast plus 10 ms exceeds 26 ms | 79 against 88, but one of 100 handovers froze beside stalls of 16 ms. Dropped. |
+| A forecast while a CPU quota paces the edge | Its oldest players missed refreshes, so that exception stays. |
 | A rise of 1 ms in 2, 4, 5 or 8 | 2 is worse near saturation. 4 was too slow for the third of a series of 100 ms pauses. |
 | Pausing the ramp while frames wait | 325 against 353, and 1,105 against 1,201 |
 | Ordering frames by their refresh instead of their deadline | 337 against 353. I had expected this inversion to be the cause. |
@@ -83,6 +83,8 @@ Sessions per edge core fell from 578 to 605 to 543 to 564. The balance of worker
 | Delays from 8 or 12 ms on, not 10 | 62 and 88 against 72 |
 
 ## Open
+
+Slices that a clean link's playout delay would cover earn more of it too. With 5% of stolen time in slices of up to 10 ms, a review measured 17% of predicted frames.
 
 Nearly all simulated misses that remain fall into the first 200 ms of a slowdown. Only playout delay on a clean link would prevent them.
 

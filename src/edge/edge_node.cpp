@@ -59,7 +59,10 @@ void EdgeNode::poll(TimePoint now, std::int64_t now_unix_s) {
       length > Duration{} && lag_monitor_.is_current(now - length)) {
     site_admission_.record_stall({now, length, host_->read_cpu_time()});
   }
-  stalls_.record_poll(now, exchange_.worker_delay.take_value());
+  // Pacing ends a quota's pauses, and leaves no CPU time for the frames that added lead requests.
+  if (cpu_pacer_.count_allowed_frames(now, *host_) == std::numeric_limits<std::size_t>::max()) {
+    stalls_.record_poll(now, exchange_.worker_delay.take_value());
+  }
   for (const Command& command : exchange_.commands.take_all()) {
     feed_.submit_command(command);
   }

@@ -24,7 +24,7 @@ constexpr Duration throttle_delay = 2 * tick_period;
 /// The polls without a waiting frame that release all instances. The load of each returns only a round trip later.
 constexpr std::size_t release_poll_count = 64;
 /// The load of a released instance has returned after this time.
-constexpr Duration release_response_time = 100ms;
+constexpr Duration release_response_time = 3 * tick_period;
 /// A handover's freeze counts for this long after the switch.
 constexpr Duration handover_window = 1s;
 

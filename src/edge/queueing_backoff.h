@@ -25,14 +25,13 @@ class QueueingBackoff {
     }
   }
 
-  /// Call it at each poll. It updates once per tick, and then returns the delay that most paths have just had, or 0.
-  Duration update_state(TimePoint now, std::size_t instance_count) {
+  /// Call it at each poll. It updates once per tick.
+  void update_state(TimePoint now, std::size_t instance_count) {
     if (now - update_time_ < tick_period) {
-      return {};
+      return;
     }
     const Duration elapsed_time = now - std::exchange(update_time_, now);
-    const Duration shared_delay = take_shared_delay(instance_count);
-    const Duration delay = std::max(std::exchange(worker_delay_, {}), shared_delay);
+    const Duration delay = std::max(std::exchange(worker_delay_, {}), take_shared_delay(instance_count));
     delay_sum_ = std::max(delay_sum_ - elapsed_time / time_per_delay, Duration{});
     series_duration_ = delay_sum_ > Duration{} ? series_duration_ + elapsed_time : Duration{};
     largest_delay_ = std::max(std::min(largest_delay_, delay_sum_), delay);
@@ -40,7 +39,6 @@ class QueueingBackoff {
     const Duration pause_length = std::min(2 * series_duration_, pause_length_max);
     delay_sum_ = std::min(delay_sum_ + delay, largest_delay_ + std::max(tolerated_delay + pause_length / time_per_delay,
                                                                         2 * tolerated_delay));
-    return shared_delay;
   }
   /// Returns the part of the optional work that may run, from 0 to 1. It returns gradually, to probe a shared path.
   [[nodiscard]] double get_allowed_ratio() const {

@@ -172,7 +172,7 @@ std::size_t RenderWorker::run_due_frames(TimePoint now, std::span<const DueFrame
 }
 
 std::size_t RenderWorker::run_second_renderings(TimePoint now, std::size_t count_max, const RenderLimits& limits) {
-  context_.exchange.worker_delay.record_value(context_.second_backoff.update_state(now, instances_.size()));
+  context_.second_backoff.update_state(now, instances_.size());
   std::deque<RoutingId>& requests = context_.second_requests;
   std::size_t count = 0;
   // A request that waits for a frame buffer returns to the end.

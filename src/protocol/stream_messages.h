@@ -301,7 +301,7 @@ struct StreamStatus {
   ReportSequence stored_report_sequence = 0;
   /// The low bits of the total size of the datagrams that the instance has received, with their IP and UDP headers.
   std::uint16_t received_size = 0;
-  /// The DelayForecast of the edge's workers and of a path that most of its sessions share.
+  /// The DelayForecast of the pauses of the edge's workers.
   std::uint8_t pause_ms = 0;
   /// The link that the edge's sessions share has just been saturated, so recent losses are not the radio's.
   bool is_egress_limited = false;

@@ -9,7 +9,7 @@ backlog of a short stall for a lack of capacity, and deferred frames that were d
 
 **Fix.** [One forecast](../../delay-forecast.md) for both, a gradual rise, and the order by deadline after any stall.
 
-**Tests.** `radios.SlowedHost`, `radios.ShortStalls`, `stalls.DelayForecastTest`, `client.Playout.the_delay_that_an_edge_states_is_added_gradually_except_at_a_join` and
+**Tests.** `radios.SlowedHost`, `stalls.DelayForecastTest`, `client.Playout.the_delay_that_an_edge_states_is_added_gradually_except_at_a_join` and
 `edge.FrameOrder.follows_the_deadlines_after_a_stall_of_a_few_milliseconds`.
 
-**Open.** The first 200 ms of a slowdown, a host with under about 6% of its CPU time left, and short stalls of single radios.
+**Open.** The first 200 ms of a slowdown, a host with under about 6% of its CPU time left, and short stalls of a path.

@@ -90,6 +90,7 @@ std::optional<ReportStallsCommand> StallAggregator::take_command(TimePoint now, 
     return std::nullopt;
   }
   command_time_ = advance_on_grid(command_time_.value_or(now), command_interval, now);
+  pause_length_ = delays_.get_length(now);
   interior_gaps_.finish_second();
   absl::erase_if(reporters_, [&](const auto& entry) { return now - entry.second.last_report_time > reporter_timeout; });
   hotspot_finder_.finish_second();

@@ -14,7 +14,7 @@ class StallAggregator {
   StallAggregator& operator=(const StallAggregator&) = delete;
 
   /// Call it at every poll of the edge. A late call is a pause. worker_delay is the longest delay since the previous
-  /// call of any worker's poll, or of a path that most of its sessions share.
+  /// call of any worker's poll.
   void record_poll(TimePoint now, Duration worker_delay = {});
   void add_report(TimePoint now, const ReportedStall& stall);
   /// Returns a command once per second, which the feed answers with a StallDigest. Call it several times per second.
