@@ -137,6 +137,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 
 ## Testing and measurement
 
+- [The targets on one machine](one-machine-targets.md)
 - [The rush hour with quorums and pooled renderers](rush-hour-with-quorums.md)
 - [Deterministic simulation](simulator.md)
 - [Oracles for restarts, restores and divergence](simulator-oracles.md)
