@@ -139,6 +139,16 @@ TEST(LossCounter, counts_no_tail_loss_for_a_burst_that_ends_in_a_resend) {
   EXPECT_EQ(losses.tail_loss_count, 0);
 }
 
+TEST(LossCounter, counts_a_tail_loss_whose_resend_arrives_whole) {
+  LossCounter counter;
+  counter.record_packet(0, false, true);
+  counter.record_resend(2);
+  counter.record_packet(2);
+  LossCounts losses = counter.take_losses();
+  losses += counter.take_losses();
+  EXPECT_EQ(losses.tail_loss_count, 1);
+}
+
 TEST(LossCounter, counts_no_reordered_datagram_as_a_tail_or_head_loss) {
   LossCounter counter;
   LossCounts losses;

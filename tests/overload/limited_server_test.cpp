@@ -320,17 +320,18 @@ TEST_F(LimitedServer, known_issue_a_lasting_link_limit_above_their_mean_traffic_
   EXPECT_KNOWN_FAILURE(check_missed_refreshes_of_residents());
 }
 
-TEST_F(LimitedServer, known_issue_a_lasting_link_limit_beside_a_free_neighbor_affects_no_residents_with_any_seed) {
+/// The parameter is the seed.
+class LastingLinkLimit : public LimitedServer, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LastingLinkLimit, testing::Range(1, 51));
+
+TEST_P(LastingLinkLimit, beside_a_free_neighbor_affects_no_residents) {
   create_scenario(2, 0.1, 60);
   gaps.start_time = onset_time + 10s;
-  double missed_percent = 0;
-  for (scenario.seed = 1; scenario.seed <= 50 && missed_percent <= missed_percent_max; ++scenario.seed) {
-    gaps.players.clear();
-    limit_link(false, 1.1);
-    finish_run();
-    missed_percent = record_missed_percent();
-  }
-  EXPECT_KNOWN_FAILURE(EXPECT_LE(missed_percent, missed_percent_max));
+  scenario.seed = GetParam();
+  limit_link(false, 1.1);
+  finish_run();
+  EXPECT_LE(record_missed_percent(), missed_percent_max);
 }
 
 TEST_F(LimitedServer, a_waiting_join_floods_a_lasting_link_limit_at_most_once) {

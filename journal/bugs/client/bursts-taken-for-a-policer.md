@@ -6,7 +6,8 @@
 
 **Cause.** A policer drops the tails of frames, and a radio as many heads as tails. But a burst often ends in the resend that it has caused, which has no head, so the clients reported 2.5 tails per head.
 
-**Fix.** A burst that ends in a resend counts as no tail loss. The 12 seeds then missed 6 to 18 refreshes.
+**Fix.** A burst that ends in a resend counts as no tail loss. The 12 seeds then missed 5 to 22 refreshes. The first version also dropped a policer's tail losses whose resend arrived whole,
+so repairs raised a policed path's load to 1.64 times. Now the gap must reach into the resend, which gives 1.41; without the fix it is 0.99. Counting resends as heads gave 4.5.
 
 **Tests.** `LossCounter.counts_no_tail_loss_for_a_burst_that_ends_in_a_resend`, and the test above.
 

@@ -30,9 +30,12 @@ class LossCounter {
     missing_count_min_ = std::min(missing_count_min_, expected_count_ - ++received_count_);
   }
 
-  /// Call it before recording a resent shard. A radio's burst often ends in the resend that it has caused, where it
-  /// cannot show as a head loss, so its start is no tail loss either.
-  void record_resend(std::uint64_t packet_number) { successor_bits_ &= ~std::uint64_t{follows_gap(packet_number)}; }
+  /// Call it before recording a resent shard other than the frame's first. A radio's burst often ends in the resend
+  /// that it has caused, where it cannot show as a head loss, so its start is no tail loss either. Such a gap has at
+  /// least one datagram of the frame and one of the resend.
+  void record_resend(std::uint64_t packet_number) {
+    successor_bits_ &= ~std::uint64_t{packet_number > expected_count_ + 1};
+  }
 
   /// True if an earlier datagram than packet_number has not arrived, and no later one has either.
   [[nodiscard]] bool follows_gap(std::uint64_t packet_number) const { return packet_number > expected_count_; }

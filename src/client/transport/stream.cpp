@@ -81,7 +81,7 @@ std::optional<StreamObservations> Stream::handle_datagram(TimePoint now, Mutable
   // A resend has indexes from shard_count on.
   const FrameShard* shard = std::get_if<FrameShard>(&*message);
   const bool is_first_transmission = shard != nullptr && shard->index < shard->shard_count;
-  if (shard != nullptr && !is_first_transmission) {
+  if (shard != nullptr && shard->index > shard->shard_count) {
     losses_.record_resend(opened->packet_number);
   }
   losses_.record_packet(opened->packet_number, is_first_transmission && shard->index > 0,
