@@ -120,6 +120,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [The whole city on separate machines](full-city.md)
 - [The city with every frame remote](remote-city.md)
 - [Where the time goes in the city of 40,000](time-budget.md)
+- [The freeze with every frame remote](remote-freeze.md)
 - [Auditing the promises on real processes](promise-audit.md)
 - [Running on real hosts](real-hosts.md)
 

@@ -122,7 +122,55 @@ Players now [leave starved servers](starved-servers.md), and an edge waits for a
 | player, rank 107 | 2.11 | client_late | 868,254 | 27.4 | 47.1 | 65 |
 | player, rank 108 | 17 | client_late | 677,640 | 22.7 | 57.9 | 70.7 |
 
-## What stands in the way
+## With a true test bed: 366c1645, seed 9503
+
+The rush hour of 120 s, on 252 machines with equal weights, whose median lost 13% of its CPU time. 3,352 of 32,389 handovers froze, and 0.23% of the refreshes were missed.
+[Another entry](remote-freeze.md) has all these runs, and corrects the conclusion at the end of this one.
+
+| Request, ms | Limit | Median | Median / limit | p90 | p99 | Slowest |
+| --- | --- | --- | --- | --- | --- | --- |
+| Join to first frame | 44 | 134 | 3.0 | 245 | 432 | 2,779 |
+| Input to acknowledgement | 33 | 62 | 1.9 | 95 | 180 | 3,716 |
+| Tap to display | 44 | 141 | 3.2 | 149 | 208 | 1,366 |
+| Pose to display | 19 | 136 | 7.2 | 136 | 186 | 1,502 |
+| Handover request to switch | 133 | 540 | 4.1 | 627 | 1,068 | 2,762 |
+| Handover freeze | 0 | 0 | | 17 | 200 | 2,217 |
+| Edge CPU time per displayed frame, mean µs | 11.6 | 51.1 | 4.4 | | | |
+
+| Hosts | Phase | Half of the hosts | 90% | Last |
+| --- | --- | --- | --- | --- |
+| logic | Launch to ready, s | 12.1 | 12.3 | 12.3 |
+| edge | Launch to ready, s | 12.1 | 12.5 | 12.7 |
+| logic | Seal to commit, mean ms | 6.74 | 6.74 | 6.74 |
+| edge | Request to the twin's first frame, mean ms | 278 | 297 | 314 |
+| edge | Request to switch, mean ms | 560 | 581 | 748 |
+| edge | Longest wait in the relay, ms | 26.2 | 54.3 | 225 |
+| edge | Missed refreshes, % | 0.0945 | 0.748 | 3.11 |
+| player | Missed refreshes, % | 0.11 | 0.535 | 5.8 |
+
+| Hosts, % of their cores | Computing | System calls | Relay | Other programs and interrupts | Disk wait | Stolen | Idle | Threads waiting for a core | Missed refreshes |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| logic, first 18 | 5.9 | 3 | 0.1 | 12.8 | 0.8 | 13.9 | 63.6 | 2.8 | 0 |
+| edge, first 114 | 8.8 | 7.2 | 5 | 9.4 | 0 | 18.5 | 51 | 8.5 | 297,895 |
+| edge, last 12 | 7.6 | 7 | 4.4 | 4.2 | 0 | 19.1 | 57.6 | 7.2 | 250,037 |
+| player, first 98 | 13.3 | 2.8 | 0.7 | 11.2 | 0 | 14 | 57.9 | 5.5 | 271,786 |
+| player, last 10 | 13.7 | 3.5 | 0.8 | 9.8 | 0 | 27.8 | 44.5 | 10.6 | 276,146 |
+
+| Host | Missed, % | Main cause | Frames | Busy, % | Stolen, % | In its worst second |
+| --- | --- | --- | --- | --- | --- | --- |
+| edge, rank 64 | 0.0883 | client_late | 2,179,685 | 21.5 | 11.5 | 47.7 |
+| edge, rank 124 | 1.05 | client_late | 1,987,325 | 25.7 | 28.6 | 69.8 |
+| edge, rank 125 | 2.36 | edge_late | 1,023,406 | 11.6 | 14.1 | 81.7 |
+| edge, rank 126 | 2.57 | edge_late | 1,566,354 | 24 | 20.5 | 74.2 |
+| player, rank 55 | 0.118 | edge_late | 2,136,894 | 30.8 | 47.9 | 58.6 |
+| player, rank 106 | 1.24 | client_late | 2,215,217 | 26.4 | 32.3 | 67.3 |
+| player, rank 107 | 1.4 | client_late | 2,122,187 | 28.2 | 37.9 | 77 |
+| player, rank 108 | 5.8 | client_late | 1,997,945 | 19.1 | 65 | 76.2 |
+
+The hosts still mostly wait, and the last ones are last because the hypervisor takes 65 to 82% of their worst second. The worst 13 of 126 edge hosts have 1,937 of the frozen handovers.
+The relay and the tunnel take 14% of an edge host instead of 22%. Most of the time to readiness passes before `run` starts its first node; we did not profile that.
+
+## What stood in the way at ef0c3495
 
 Only the log is within twice its limit. [The logic tier's own tables](logic-tier-profile.md) cover the larger loads.
 
