@@ -89,3 +89,9 @@ playout delay. They keep their wait, since the guard has no room.
 | Rendering a tick again once its input has arrived | Would remove the trade-off. But state ticks must not fall, so all buffered ticks need a further rendering at once, and renderers are promised the same state in a second one. Not built. |
 
 **Wrong guess.** I took the inputs' frames for the main cause of the real gaps, until the frames around those gaps showed otherwise.
+
+## Regressions that a review found
+
+- **Short blackouts are learned more slowly.** With 30 ms at boundaries, 11 to 14 of 48 simulated handovers freeze, against 6 to 7 in 0.6.0. Without the timeouts it is 5 to 7 again, so they are the cause: a rider with playout delay
+  probably measures its next blackout too short. Switching them off only where the city has already learned a gap changed nothing. The client needs to know which frames were rendered without their request.
+- **A lossy uplink no longer moves players.** With 85% loss to one site, the view error's p99 rose from 8° to 17°. The likely cause is that 30 unrequested ticks never look silent.

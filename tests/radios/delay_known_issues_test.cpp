@@ -32,5 +32,16 @@ TEST(DelayKnownIssue, players_leave_a_site_whose_uplink_loses_most_requests) {
   EXPECT_KNOWN_FAILURE(EXPECT_LE(evaluation.get_figure("view_error_p99_deg"), 4));
 }
 
+TEST(DelayKnownIssue, the_first_few_riders_teach_the_others_a_short_blackout) {
+  Scenario scenario = create_street(4, 40);
+  scenario.link.handover_blackout_ms = 30;
+  for (int index = 0; index < 16; ++index) {
+    add_player(scenario, 60 + index, 800 + index);
+  }
+  const Evaluation evaluation = run_scenario(scenario);
+  EXPECT_EQ(evaluation.get_figure("handover_count"), 48);
+  EXPECT_KNOWN_FAILURE(EXPECT_LE(evaluation.get_figure("frozen_handover_count"), 8));
+}
+
 }  // namespace
 }  // namespace twinrender
