@@ -65,6 +65,9 @@ The machine was quiet for only four runs.
 - The four quiet runs kept every promise and guard. Neither build reached 610 sessions. The new one served 13% fewer in the only quiet pair, which is too few runs to size a regression.
 - **With a third or more of the time stolen, the new build did worse.** At 36% it had a freeze of 717 ms and a tap latency of 706 ms; 0.6.0 had at most 200 and 349 ms at 33 to 42%. The cause was not traced.
 
+A third machine had no stolen time. With seeds 921 to 923, 0.6.0 served 571, 543 and 557 sessions per edge core, and 4b3380ff 546, 525 and 536, so the regression is 4%. All six runs had a p99 freeze of 0 and a pose age
+of 36 ms. The tap p99 was 93 to 94 ms against 95.
+
 ## A slowed host
 
 A rush hour of 20 s with one voter runs on four [loopback hosts](../docs/running.md#several-hosts), pinned to five cores with `taskset`: one for logic, two for edges and one for players.

@@ -31,10 +31,10 @@ class LossCounter {
   }
 
   /// Call it before recording a resent shard other than the frame's first. A radio's burst often ends in the resend
-  /// that it has caused, where it cannot show as a head loss, so its start is no tail loss either. Such a gap has at
-  /// least one datagram of the frame and one of the resend.
+  /// that it has caused, where it cannot show as a head loss, so its start is no tail loss either. A gap of under three
+  /// datagrams is as likely a policer's, which takes the frame's tail and the resend's first shard.
   void record_resend(std::uint64_t packet_number) {
-    successor_bits_ &= ~std::uint64_t{packet_number > expected_count_ + 1};
+    successor_bits_ &= ~std::uint64_t{packet_number > expected_count_ + 2};
   }
 
   /// True if an earlier datagram than packet_number has not arrived, and no later one has either.
