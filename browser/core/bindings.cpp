@@ -137,6 +137,11 @@ class Core {
             twinrender_client_connect_with_host(&converted, &host, has_surfaces ? &decoder : nullptr, &client_))) {
       credentials_ = parse_credentials(credentials.c_str());
       pixels_.resize(has_surfaces ? 0 : twinrender_get_frame_size(converted.frame_format));
+      for (const auto& [id, address] : site_texts) {
+        if (const auto message = describe_blocked_port(id, split_address(address).port)) {
+          val::global("console").call<void>("warn", "twinrender: " + *message);
+        }
+      }
     }
   }
 
@@ -205,22 +210,24 @@ class Core {
                           : twinrender_client_get_frame(client_, time_ns, pixels_.data(), pixels_.size(), &frame))) {
       return val::null();
     }
-    return create_object({{"image", pixels_.empty() ? val(static_cast<double>(surface.surface))
-                                                    : val(typed_memory_view(pixels_.size(), pixels_.data()))},
-                          {"lumaGain", val(surface.luma_gain)},
-                          {"lumaOffset", val(surface.luma_offset)},
-                          {"rightEyeLumaGain", val(surface.right_eye_luma_gain)},
-                          {"rightEyeLumaOffset", val(surface.right_eye_luma_offset)},
-                          {"tick", val(frame.tick)},
-                          {"stateTick", val(frame.state_tick)},
-                          {"inputSequence", val(frame.input_sequence)},
-                          {"epoch", val(frame.epoch)},
-                          {"pose", convert_pose(frame.pose)},
-                          {"eyeViews", get_eye_views(frame.pose)},
-                          {"poseTimeMs", val(to_milliseconds(frame.pose_time_ns))},
-                          {"receiveTimeMs", val(to_milliseconds(frame.receive_time_ns))},
-                          {"siteId", convert_text(frame.site_id)},
-                          {"cues", take_cues()}});
+    val result = create_object({{"lumaGain", val(surface.luma_gain)},
+                                {"lumaOffset", val(surface.luma_offset)},
+                                {"rightEyeLumaGain", val(surface.right_eye_luma_gain)},
+                                {"rightEyeLumaOffset", val(surface.right_eye_luma_offset)},
+                                {"tick", val(frame.tick)},
+                                {"stateTick", val(frame.state_tick)},
+                                {"inputSequence", val(frame.input_sequence)},
+                                {"epoch", val(frame.epoch)},
+                                {"pose", convert_pose(frame.pose)},
+                                {"eyeViews", get_eye_views(frame.pose)},
+                                {"poseTimeMs", val(to_milliseconds(frame.pose_time_ns))},
+                                {"receiveTimeMs", val(to_milliseconds(frame.receive_time_ns))},
+                                {"siteId", convert_text(frame.site_id)},
+                                {"cues", take_cues()}});
+    // The view comes last, since an allocation may grow the module's memory, which detaches every view.
+    result.set("image", pixels_.empty() ? val(static_cast<double>(surface.surface))
+                                        : val(typed_memory_view(pixels_.size(), pixels_.data())));
+    return result;
   }
 
   void enable_reprojection(int projection) {

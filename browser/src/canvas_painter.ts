@@ -27,12 +27,15 @@ export class CanvasPainter {
     if (this.#image === null) {
       return;
     }
+    context.save();
+    context.globalAlpha = 1;
     // An opaque frame leaves the previous pixels where it does not cover the display.
     context.globalCompositeOperation = this.#image.format === "I420A" ? "copy" : "source-over";
     context.filter = this.#filter;
     context.setTransform(new DOMMatrix().scale(width, height).multiply(linearizeAtCenter(matrix).inverse()));
     const { displayWidth, displayHeight } = this.#image;
     context.drawImage(this.#image, 0, 0, displayWidth, displayHeight / this.#viewCount, 0, 0, 1, 1);
+    context.restore();
   }
 }
 

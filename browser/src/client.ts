@@ -10,7 +10,7 @@ import {
 import loadCoreModule, { type Core, type CoreModule } from "./core.js";
 import { DataChannel } from "./data_channel.js";
 import { DeadlineTimer } from "./deadline_timer.js";
-import { colorSpace, Decoders, h264Config, startDecoderWorker } from "./decoders.js";
+import { Decoders, startDecoderWorker } from "./decoders.js";
 import { Transport } from "./transport.js";
 import {
   ClientError,
@@ -25,6 +25,7 @@ import {
   type Settings,
   type Status,
 } from "./types.js";
+import { colorSpace, h264Config } from "./video_config.js";
 
 export interface ConnectOptions {
   settings: Settings;

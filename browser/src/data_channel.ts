@@ -41,6 +41,8 @@ function formatAnswer(edge: EdgeDescription): string {
 /** One peer connection to one edge, which carries unordered and unreliable datagrams. */
 export class DataChannel {
   readonly startTimeMs = performance.now();
+  /** When the edge last completed a step of the set-up, or else startTimeMs. */
+  progressTimeMs = this.startTimeMs;
   readonly #connection: RTCPeerConnection;
   readonly #channel: RTCDataChannel;
 
@@ -53,6 +55,8 @@ export class DataChannel {
       ordered: false,
       maxPacketLifeTime: datagramLifetimeMs,
     });
+    this.#connection.oniceconnectionstatechange = () => this.#recordState(this.#connection.iceConnectionState);
+    this.#connection.onconnectionstatechange = () => this.#recordState(this.#connection.connectionState);
     this.#channel.binaryType = "arraybuffer";
     this.#channel.onopen = () => handlers.handleOpen(this);
     this.#channel.onmessage = (event: MessageEvent<ArrayBuffer>) =>
@@ -82,5 +86,11 @@ export class DataChannel {
   close(): void {
     this.#channel.onopen = this.#channel.onmessage = null;
     this.#connection.close();
+  }
+
+  #recordState(state: RTCIceConnectionState | RTCPeerConnectionState): void {
+    if (state === "connected") {
+      this.progressTimeMs = performance.now();
+    }
   }
 }

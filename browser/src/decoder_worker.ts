@@ -1,10 +1,10 @@
 // Runs the VideoDecoders. WebCodecs starts each decode from its owner's event loop once the previous one has ended, so
 // on a busy page's own thread it would decode only one frame per refresh.
+import { detectRangeExpansion, RangeCorrection } from "./range_correction.js";
+import { h264Config } from "./video_config.js";
 
 export type DecoderRequest = { decoderId: number } & (
-  | { type: "create"; config: VideoDecoderConfig }
-  | { type: "decode"; chunk: EncodedVideoChunkInit }
-  | { type: "destroy" }
+  { type: "create" } | { type: "decode"; chunk: EncodedVideoChunkInit } | { type: "destroy" }
 );
 
 export type DecoderReply =
@@ -13,6 +13,7 @@ export type DecoderReply =
   | { type: "failure"; decoderId: number };
 
 const decoders = new Map<number, VideoDecoder>();
+let correction: RangeCorrection | null = null;
 
 function sendReply(reply: DecoderReply): void {
   postMessage(reply, { transfer: reply.type === "image" ? [reply.image] : [] });
@@ -22,11 +23,11 @@ function handleRequest(request: DecoderRequest): void {
   const { decoderId } = request;
   if (request.type === "create") {
     const decoder = new VideoDecoder({
-      output: (image) => sendReply({ type: "image", decoderId, image }),
+      output: (image) => sendReply({ type: "image", decoderId, image: correction?.correctImage(image) ?? image }),
       error: () => sendReply({ type: "failure", decoderId }),
     });
     decoders.set(decoderId, decoder);
-    decoder.configure(request.config);
+    decoder.configure(h264Config);
   } else if (request.type === "decode") {
     decoders.get(decoderId)?.decode(new EncodedVideoChunk(request.chunk));
   } else {
@@ -45,4 +46,9 @@ onmessage = ({ data: request }: MessageEvent<DecoderRequest>) => {
     sendReply({ type: "failure", decoderId: request.decoderId });
   }
 };
+// The probe ends long before the first frame. A decoder that refuses it gets no correction.
+detectRangeExpansion(h264Config).then(
+  (isExpanded) => (correction = isExpanded ? new RangeCorrection() : null),
+  () => undefined,
+);
 sendReply({ type: "started" });

@@ -4,17 +4,6 @@ import { ClientError } from "./types.js";
 
 export type DecoderReports = Pick<Core, "reportDecoderReady" | "reportDecoderFailure" | "reportSurface">;
 
-/** That of JPEG, which every codec uses. */
-export const colorSpace: VideoColorSpaceInit = {
-  fullRange: true,
-  matrix: "smpte170m",
-  primaries: "bt709",
-  transfer: "iec61966-2-1",
-};
-
-/** Constrained Baseline at level 4.2, in Annex B. Without optimizeForLatency, each picture comes one frame late. */
-export const h264Config: VideoDecoderConfig = { codec: "avc1.42e02a", optimizeForLatency: true, colorSpace };
-
 const tickPeriodUs = 16_667;
 
 /** Resolves once the worker runs. */
@@ -46,7 +35,7 @@ export class Decoders {
   }
 
   create(decoderId: number): void {
-    this.#sendRequest({ type: "create", decoderId, config: h264Config });
+    this.#sendRequest({ type: "create", decoderId });
     this.core.reportDecoderReady(decoderId);
   }
 

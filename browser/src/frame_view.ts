@@ -8,7 +8,10 @@ const identityMatrix = [1, 0, 0, 0, 1, 0, 0, 0, 1];
 export class FrameView {
   readonly #painter: WebGlPainter | CanvasPainter;
 
-  /** It uses the canvas's context if that has one. Otherwise it takes WebGL 2 on a GPU, and 2D without one. */
+  /**
+   * It uses the canvas's context if that has one, and leaves that context's state unchanged. Otherwise it takes WebGL 2
+   * on a GPU, and 2D without one.
+   */
   constructor(canvas: HTMLCanvasElement) {
     const context =
       canvas.getContext("webgl2", {

@@ -2,28 +2,42 @@ import { type ChannelHandlers, DataChannel } from "./data_channel.js";
 
 export type ChannelFactory = (ip: string, port: number, handlers: ChannelHandlers) => DataChannel;
 
-/** It takes four round trips. */
+/** For each step of a channel's set-up, of which the longest takes two round trips. */
 const setupTimeoutMs = 3000;
-/** A channel is suspect once this many datagrams have had no reply for this long. */
-const unansweredCountMin = 8;
-const replyTimeoutMs = 750;
+/** The core's reply_timeout, which outlasts a 100 ms stall of an edge. */
+const replyTimeoutMinMs = 130;
+/** For a channel's first reply. It bounds the rate of set-ups toward an edge that answers no datagram. */
+const firstReplyTimeoutMinMs = 750;
 /** An edge ends a channel after this silence, which a suspended page cannot prevent. */
 const edgeIdleTimeoutMs = 15_000;
+/**
+ * On a longer path, a reply's timeout and then a set-up would take too much of a recovery's 2 s. So a channel that has
+ * been idle for as long as an edge's restart takes is replaced at once, unless it replies first.
+ */
+const shortRoundTripMaxMs = 100;
+const restartDurationMinMs = 1000;
 const idleTimeoutMs = 30_000;
 /** A recovery's widest search has 64 sites. */
 const linkCountMax = 96;
 /** Lets the session's last datagrams leave. */
 const closeDelayMs = 250;
 
-/** Keeps a channel to one edge, and replaces it when it falls silent, as after the edge's restart or a new network. */
+/**
+ * Keeps a channel to one edge. Once a reply is overdue, as after the edge's restart or a new source address, it sets up
+ * a second channel beside it, and keeps whichever works first.
+ */
 class EdgeLink implements ChannelHandlers {
   sendTimeMs = 0;
   #current: DataChannel | null = null;
   #next: DataChannel | null = null;
   /** The newest datagram that found no open channel. */
   #heldDatagram: Uint8Array<ArrayBuffer> | null = null;
-  #unansweredCount = 0;
-  #firstUnansweredTimeMs = 0;
+  /** When the current channel opened, or null once it has had a reply. */
+  #openTimeMs: number | null = null;
+  #replyTimeoutMs = 0;
+  #idleDurationMaxMs = edgeIdleTimeoutMs;
+  /** How long the page has been sending without a reply, or null if it has sent nothing since the last one. */
+  #silenceMs: number | null = null;
 
   constructor(
     readonly openChannel: (handlers: ChannelHandlers) => DataChannel,
@@ -32,21 +46,18 @@ class EdgeLink implements ChannelHandlers {
 
   send(datagram: Uint8Array<ArrayBuffer>): void {
     const nowMs = performance.now();
-    const mayHaveEnded = nowMs - this.sendTimeMs >= edgeIdleTimeoutMs;
+    const intervalMs = nowMs - this.sendTimeMs;
     this.sendTimeMs = nowMs;
-    if (this.#unansweredCount++ === 0) {
-      this.#firstUnansweredTimeMs = nowMs;
-    }
+    // No single interval expires the timeout: the page may have been idle, or too busy to receive a reply.
+    this.#silenceMs = this.#silenceMs === null ? 0 : this.#silenceMs + Math.min(intervalMs, this.#replyTimeoutMs / 2);
     if (this.#current?.isOpen) {
       this.#current.send(datagram);
-      const isSilent =
-        this.#unansweredCount >= unansweredCountMin && nowMs - this.#firstUnansweredTimeMs >= replyTimeoutMs;
-      if (!isSilent && !mayHaveEnded) {
+      if (this.#silenceMs < this.#replyTimeoutMs && intervalMs < this.#idleDurationMaxMs) {
         return;
       }
     }
     this.#heldDatagram = datagram.slice();
-    if (this.#next === null || nowMs - this.#next.startTimeMs >= setupTimeoutMs) {
+    if (this.#next === null || nowMs - this.#next.progressTimeMs >= setupTimeoutMs) {
       this.#cancelSetup();
       try {
         this.#next = this.openChannel(this);
@@ -60,7 +71,9 @@ class EdgeLink implements ChannelHandlers {
     this.#current?.close();
     this.#current = channel;
     this.#next = null;
-    this.#unansweredCount = 0;
+    this.#openTimeMs = performance.now();
+    this.#replyTimeoutMs = Math.max(this.#openTimeMs - channel.startTimeMs, firstReplyTimeoutMinMs);
+    this.#silenceMs = null;
     if (this.#heldDatagram !== null) {
       channel.send(this.#heldDatagram);
     }
@@ -68,7 +81,17 @@ class EdgeLink implements ChannelHandlers {
 
   handleDatagram(channel: DataChannel, datagram: Uint8Array): void {
     if (channel === this.#current) {
-      this.#unansweredCount = 0;
+      if (this.#openTimeMs !== null) {
+        // A set-up takes four round trips. A loss or a pause lengthens either measurement.
+        const roundTripMs = Math.min(
+          performance.now() - this.#openTimeMs,
+          (this.#openTimeMs - channel.startTimeMs) / 4,
+        );
+        this.#replyTimeoutMs = Math.max(1.5 * roundTripMs, replyTimeoutMinMs);
+        this.#idleDurationMaxMs = roundTripMs > shortRoundTripMaxMs ? restartDurationMinMs : edgeIdleTimeoutMs;
+        this.#openTimeMs = null;
+      }
+      this.#silenceMs = null;
       this.#cancelSetup();
     }
     this.receiveDatagram(datagram);

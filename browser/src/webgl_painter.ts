@@ -1,4 +1,5 @@
 import type { Frame } from "./types.js";
+import { WebGlState } from "./webgl_state.js";
 
 // One triangle covers the canvas. The point runs from 0 to 1, from the top left corner.
 const vertexShader = `#version 300 es
@@ -28,24 +29,36 @@ void main() {
   color = vec4(texel.rgb + (lumaGainAndOffset.x - 1.0) * luma + lumaGainAndOffset.y / 255.0, texel.a);
 }`;
 
-/** The implementation of FrameView on a GPU. */
+interface Resources {
+  program: WebGLProgram;
+  texture: WebGLTexture;
+  vertexArray: WebGLVertexArrayObject;
+}
+
+/** The implementation of FrameView on a GPU. Each call leaves the context's state as it was. */
 export class WebGlPainter {
   readonly #gl: WebGL2RenderingContext;
-  #program: WebGLProgram;
+  #resources: Resources;
   /** The gain and the offset of each view of the latest frame. */
   #lumaCorrections: [number, number][] = [[1, 0]];
+  #hasAlpha = false;
 
   constructor(gl: WebGL2RenderingContext) {
     this.#gl = gl;
-    this.#program = this.#createResources();
+    this.#resources = this.#createResources();
     // A phone takes the context of a hidden page.
     gl.canvas.addEventListener("webglcontextlost", (event) => event.preventDefault());
-    gl.canvas.addEventListener("webglcontextrestored", () => (this.#program = this.#createResources()));
+    gl.canvas.addEventListener("webglcontextrestored", () => (this.#resources = this.#createResources()));
   }
 
   setFrame(frame: Frame): void {
     const gl = this.#gl;
-    gl.texImage2D(gl.TEXTURE_2D, 0, gl.RGBA, gl.RGBA, gl.UNSIGNED_BYTE, frame.image);
+    WebGlState.runAndRestore(gl, (state) => {
+      state.bindTexture(this.#resources.texture);
+      state.resetUnpacking();
+      gl.texImage2D(gl.TEXTURE_2D, 0, gl.RGBA, gl.RGBA, gl.UNSIGNED_BYTE, frame.image);
+    });
+    this.#hasAlpha = frame.image.format === "I420A";
     frame.image.close();
     this.#lumaCorrections = [[frame.lumaGain, frame.lumaOffset]];
     if (frame.eyeViews) {
@@ -54,21 +67,32 @@ export class WebGlPainter {
   }
 
   draw(matrix: readonly number[]): void {
-    const gl = this.#gl;
-    gl.viewport(0, 0, gl.drawingBufferWidth, gl.drawingBufferHeight);
-    this.drawView(0, matrix);
+    WebGlState.runAndRestore(this.#gl, (state) => {
+      state.selectWholeCanvas();
+      this.drawView(0, matrix);
+    });
   }
 
   drawView(viewIndex: number, matrix: readonly number[]): void {
     const gl = this.#gl;
+    const { program, texture, vertexArray } = this.#resources;
     const corrections = this.#lumaCorrections;
-    gl.uniform2fv(gl.getUniformLocation(this.#program, "lumaGainAndOffset"), corrections[viewIndex] ?? [1, 0]);
-    gl.uniform2f(gl.getUniformLocation(this.#program, "viewIndexAndCount"), viewIndex, corrections.length);
-    gl.uniformMatrix3fv(gl.getUniformLocation(this.#program, "reprojection"), true, matrix);
-    gl.drawArrays(gl.TRIANGLES, 0, 3);
+    WebGlState.runAndRestore(gl, (state) => {
+      state.bindTexture(texture);
+      state.useProgram(program, vertexArray);
+      state.disableCapabilities(gl.CULL_FACE, gl.DEPTH_TEST, gl.STENCIL_TEST, gl.RASTERIZER_DISCARD);
+      // The application may blend a frame with alpha over its own image.
+      if (!this.#hasAlpha) {
+        state.disableCapabilities(gl.BLEND);
+      }
+      gl.uniform2fv(gl.getUniformLocation(program, "lumaGainAndOffset"), corrections[viewIndex] ?? [1, 0]);
+      gl.uniform2f(gl.getUniformLocation(program, "viewIndexAndCount"), viewIndex, corrections.length);
+      gl.uniformMatrix3fv(gl.getUniformLocation(program, "reprojection"), true, matrix);
+      gl.drawArrays(gl.TRIANGLES, 0, 3);
+    });
   }
 
-  #createResources(): WebGLProgram {
+  #createResources(): Resources {
     const gl = this.#gl;
     const program = gl.createProgram();
     for (const [type, source] of [
@@ -83,12 +107,13 @@ export class WebGlPainter {
       }
     }
     gl.linkProgram(program);
-    gl.useProgram(program);
-    gl.pixelStorei(gl.UNPACK_COLORSPACE_CONVERSION_WEBGL, gl.NONE);
-    gl.bindTexture(gl.TEXTURE_2D, gl.createTexture());
-    gl.texParameteri(gl.TEXTURE_2D, gl.TEXTURE_MIN_FILTER, gl.LINEAR);
-    gl.texParameteri(gl.TEXTURE_2D, gl.TEXTURE_WRAP_S, gl.CLAMP_TO_EDGE);
-    gl.texParameteri(gl.TEXTURE_2D, gl.TEXTURE_WRAP_T, gl.CLAMP_TO_EDGE);
-    return program;
+    const texture = gl.createTexture();
+    WebGlState.runAndRestore(gl, (state) => {
+      state.bindTexture(texture);
+      gl.texParameteri(gl.TEXTURE_2D, gl.TEXTURE_MIN_FILTER, gl.LINEAR);
+      gl.texParameteri(gl.TEXTURE_2D, gl.TEXTURE_WRAP_S, gl.CLAMP_TO_EDGE);
+      gl.texParameteri(gl.TEXTURE_2D, gl.TEXTURE_WRAP_T, gl.CLAMP_TO_EDGE);
+    });
+    return { program, texture, vertexArray: gl.createVertexArray() };
   }
 }

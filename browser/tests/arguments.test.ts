@@ -81,3 +81,25 @@ test("renders_a_head_offset_of_30_m_and_refuses_one_of_40_m", async (context) =>
   assert.equal(Math.round(await renderOffset(30)), 30);
   await assert.rejects(renderOffset(40), /pose.east must be/);
 });
+
+test("names_a_port_that_browsers_block", async (context) => {
+  const { cluster, browser, url } = await startFixture(context, fixtureOptions);
+  const page = await openPage(browser, `${url}tests/index.html`);
+  const warnings = await page.evaluate(
+    async ([path, options]) => {
+      const { Client } = (await import(path)) as typeof import("../src/index.js");
+      const warnings: string[] = [];
+      console.warn = (text: string) => warnings.push(text);
+      const sites = options.settings.sites.flatMap((site) =>
+        [7000, 6000, 500].map((port) => ({ ...site, id: `s${port}`, address: `127.0.0.1:${port}` })),
+      );
+      (await Client.connect({ ...options, settings: { ...options.settings, sites } })).close();
+      return warnings;
+    },
+    ["/dist/src/index.js", await cluster.backend.issueSession()] as const,
+  );
+  assert.deepEqual(
+    warnings.map((text) => /site_id=(\w+) has port=\d+, which browsers block/.exec(text)?.[1]),
+    ["s6000", "s500"],
+  );
+});

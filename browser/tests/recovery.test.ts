@@ -88,3 +88,25 @@ test("resumes_when_a_hidden_tab_returns", async (context) => {
     checkRecoveryTime(context, await measureResumption(player, startMs));
   }
 });
+
+test("recovers_and_delivers_inputs_while_its_tab_is_hidden", async (context) => {
+  const fixture = await startFixture(context, { sites: [origin, neighbor], link });
+  const player = await Player.join(fixture, createStationaryRoute(origin));
+  await player.waitForFrames(60, ["s0"]);
+  await (await player.page.browserContext().newPage()).bringToFront();
+  // Chromium starts to throttle a page's timers some time after it is hidden.
+  await waitUntil("the page's timers are throttled", () =>
+    player.page.evaluate(async () => {
+      const startMs = performance.now();
+      await new Promise((resolve) => setTimeout(resolve, 10));
+      return document.hidden && performance.now() - startMs > 300;
+    }),
+  );
+  await fixture.cluster.killEdge(0);
+  const startMs = await player.getTimeMs();
+  await player.handle.evaluate(({ client }) => void client.sendInput(Uint8Array.of(2, 0, 0)));
+  await waitUntil("the input is acknowledged", () =>
+    player.handle.evaluate(({ client }) => client.getStatus().pendingInputCount === 0),
+  );
+  checkRecoveryTime(context, (await player.getTimeMs()) - startMs);
+});

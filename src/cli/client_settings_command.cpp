@@ -5,6 +5,7 @@
 #include "daemon/cluster_admin.h"
 #include "daemon/keys.h"
 #include "protocol/errors.h"
+#include "protocol/ice_credentials.h"
 #include "runtime/system_random.h"
 
 namespace twinrender {
@@ -25,6 +26,9 @@ void print_client_settings(const ClusterConfig& config, const Game& game, bool i
     }
     servers.push_back({site.id, site.position, addresses[index].status->front()});
     sites.push_back(format_site(site, servers.back().address));
+    if (const auto message = describe_blocked_port(site.id, servers.back().address.port); message && is_for_browser) {
+      fmt::print(stderr, "warning: {}\n", *message);
+    }
   }
   if (sites.empty() && !addresses.empty()) {
     throw std::runtime_error("the address of no edge resolves");

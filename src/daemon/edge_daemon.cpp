@@ -21,6 +21,7 @@
 #include "daemon/worker_loop.h"
 #include "gateway/gateway_thread.h"
 #include "protocol/errors.h"
+#include "protocol/ice_credentials.h"
 #include "runtime/heap.h"
 #include "runtime/system_random.h"
 #include "video/scaled_game.h"
@@ -153,6 +154,10 @@ class EdgeDaemon {
              settings_, {socket.get_buffer_size(), measure_core_count(), host_monitor_.get_link_mbit_per_s()},
              is_codec_lossless_)) {
       log_.log_event("resource_warning", {{"resource", resource}, {"message", message}});
+    }
+    if (const auto message = describe_blocked_port(settings_.site.id, settings_.site.address.port);
+        message && gateway_) {
+      log_.log_event("resource_warning", {{"resource", "port"}, {"message", *message}});
     }
   }
 

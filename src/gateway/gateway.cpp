@@ -30,6 +30,8 @@ constexpr int free_acknowledgement_count_max = Gateway::chunk_burst / Gateway::c
 constexpr std::size_t amplification_factor_max = 3;
 /// A browser sends about 20 binding requests per second until Gateway::handshake_timeout.
 constexpr std::size_t handshake_request_count_max = 256;
+/// After a stream's last datagram. A longer outage ends with a new channel, whose set-up the page restarts this often.
+constexpr Duration acknowledgement_repeat_duration = 3s;
 
 }  // namespace
 
@@ -59,6 +61,9 @@ struct Gateway::Connection {
     dtls.handle_timeout();
     if (dtls.is_established()) {
       sctp.handle_timeout(now);
+    }
+    if (has_carried_stream && now - stream_time < acknowledgement_repeat_duration) {
+      sctp.repeat_acknowledgement(now);
     }
   }
 

@@ -43,6 +43,7 @@ constexpr std::uint32_t receive_window_size = 1U << 20U;
 constexpr Duration handshake_interval = 50ms;
 /// An acknowledgement waits this long for a frame to carry it.
 constexpr Duration sack_delay = 20ms;
+constexpr Duration sack_repeat_interval = 40ms;
 /// The browser discards a message that this many later ones have overtaken. While it has a gap, it acknowledges every
 /// packet instead of every second one.
 constexpr std::uint16_t reordering_distance_max = 32;
@@ -111,6 +112,12 @@ void SctpAssociation::handle_timeout(TimePoint now) {
   } else if (is_established() && now >= sack_deadline_) {
     start_packet();
     finish_packet();
+  }
+}
+
+void SctpAssociation::repeat_acknowledgement(TimePoint now) {
+  if (is_established()) {
+    sack_deadline_ = std::min(sack_deadline_, now + sack_repeat_interval);
   }
 }
 

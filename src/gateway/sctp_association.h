@@ -27,6 +27,9 @@ class SctpAssociation {
   bool handle_packet(TimePoint now, ByteView packet, MessageHandler handle_message);
   /// The first call starts the handshake. Call it at least every 50 ms.
   void handle_timeout(TimePoint now);
+  /// Acknowledges the received messages again unless new ones arrive first. After an outage, a browser's window is full
+  /// of lost messages, and only an acknowledgement or its exponential timeout makes it skip them.
+  void repeat_acknowledgement(TimePoint now);
   /// Drops message unless is_established(). It has at most datagram_size_max bytes.
   void send_message(ByteView message);
 

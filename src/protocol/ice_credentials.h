@@ -26,4 +26,7 @@ struct IceCredentials {
 [[nodiscard]] std::optional<IceCredentials> open_ice_credentials(std::span<const TokenKey> keys,
                                                                  ByteView sealed_request, RandomSource& random);
 
+/// Returns a diagnosis if some browsers send nothing to port.
+[[nodiscard]] std::optional<std::string> describe_blocked_port(std::string_view site_id, std::uint16_t port);
+
 }  // namespace twinrender

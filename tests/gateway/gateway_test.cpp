@@ -4,6 +4,7 @@
 
 #include "gateway/gateway_fixture.h"
 #include "gateway/relay_time_meter.h"
+#include "gateway/sctp_association.h"
 #include "protocol/datagram.h"
 
 namespace twinrender {
@@ -49,6 +50,24 @@ TEST_F(GatewayTest, relays_both_ways_within_the_documented_size) {
   EXPECT_THAT(downlinks[1], ElementsAre(SizeIs(1289)));
   const Bytes packet = browser->receive_packets().at(0);
   EXPECT_EQ(Bytes(packet.end() - 1200, packet.end()), Bytes(1200, 4));
+}
+
+TEST_F(GatewayTest, repeats_its_acknowledgement_for_3_s_after_a_stream_falls_silent) {
+  const auto browser = connect_browser(1, issue_ice_credentials(1));
+  const auto count_packets = [&](Duration duration) {
+    for (const TimePoint end_time = now + duration; now < end_time; now += Gateway::timer_interval) {
+      gateway.handle_timeout(now);
+    }
+    const std::vector<Bytes> packets = browser->receive_packets();
+    EXPECT_TRUE(std::ranges::all_of(packets, SctpAssociation::starts_with_acknowledgement));
+    return packets.size();
+  };
+  browser->dtls.send_record(browser->peer->encode_data(100, Bytes{1}));
+  EXPECT_EQ(count_packets(1s), 1) << "without a stream";
+  send_frame(1);
+  browser->receive_packets();
+  EXPECT_NEAR(count_packets(3100ms), 75, 1);
+  EXPECT_EQ(count_packets(1s), 0);
 }
 
 TEST_F(GatewayTest, keeps_no_state_for_a_sender_without_credentials) {

@@ -67,6 +67,13 @@ class DefaultsTest(ProcessFixture):
         self.assertEqual([event["resource"] for event in events if event["event"] == "resource_warning"],
                          ["socket_buffers", "cpu"])
 
+    def test_a_port_that_browsers_block_is_named(self) -> None:
+        self.write_config([1])
+        self.run_command("keys", "generate")
+        self.config_path.write_text(self.config_path.read_text().replace(f':{self.get_port("b")}"', ':10080"'))
+        self.start_node("b")
+        wait_until(lambda: "site_id=b has port=10080, which browsers block" in self.get_log_path("b").read_text())
+
     def test_a_new_cluster_has_four_voters_and_status_advises_against_fewer(self) -> None:
         self.write_scenario(["a"], settings="")
         self.create_cluster()
