@@ -105,6 +105,8 @@ test("recovers_and_delivers_inputs_while_its_tab_is_hidden", async (context) => 
   await fixture.cluster.killEdge(0);
   const startMs = await player.getTimeMs();
   await player.handle.evaluate(({ client }) => void client.sendInput(Uint8Array.of(2, 0, 0)));
+  // Each call of the client would run it in place of its timer.
+  await waitUntil("s1 has an instance", async () => (await fixture.cluster.readMetric("edge_instances", 1)) === 1);
   await waitUntil("the input is acknowledged", () =>
     player.handle.evaluate(({ client }) => client.getStatus().pendingInputCount === 0),
   );
