@@ -72,6 +72,21 @@ TEST(RendererException, after_a_working_instance_causes_no_backoff) {
   }
 }
 
+TEST(RendererException, on_three_edges_does_not_delay_a_recovery_on_the_fourth) {
+  Scenario scenario = create_street(4, 30);
+  add_player(scenario, 0, 0);
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(2s);
+  cluster.get_site("s4").crash();
+  for (const char* site_id : {"s1", "s2", "s3"}) {
+    cluster.get_site(site_id).set_throwing_call(GameCall::render);
+  }
+  ASSERT_TRUE(cluster.run_until([&] { return count_renderer_failures(cluster) == 7; }, 10s));
+  SimulatedEdge& healthy_edge = cluster.get_site("s4");
+  healthy_edge.start();
+  EXPECT_TRUE(cluster.run_until_served_by("p1", "s4", 1s));
+}
+
 TEST(RendererException, on_every_edge_backs_off_and_frames_return_within_2_s) {
   Scenario scenario = create_street(3, 30);
   add_player(scenario, 0, 0);

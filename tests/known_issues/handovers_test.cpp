@@ -15,27 +15,6 @@ Scenario create_standing_scenario(double duration_s) {
   return scenario;
 }
 
-/// Returns whether s1, which has one instance, is empty 10 s into a drain of 60 s.
-bool drain_first_site(SimulatedCluster& cluster) {
-  SimulatedEdge& edge = cluster.get_site("s1");
-  EXPECT_EQ(edge.get_statistics().instance_count, 1U);
-  edge.execute([&] { edge.get_node().start_drain(100, edge.read_clock() + 60s); });
-  return cluster.run_until([&] { return edge.get_statistics().instance_count == 0; }, 10s);
-}
-
-TEST(Drain, moves_a_handle_that_has_never_displayed_a_frame) {
-  const auto drain_paused_display = [](Duration display_time) {
-    SimulatedCluster cluster = start_cluster(create_standing_scenario(20));
-    cluster.advance_time(display_time);
-    cluster.get_player("p1").set_refresh_interval(1h);
-    cluster.advance_time(3s);
-    return drain_first_site(cluster);
-  };
-  ASSERT_TRUE(drain_paused_display(2s));
-  const bool is_empty = drain_paused_display(1ms);
-  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(is_empty));
-}
-
 TEST(SessionTimeout, closes_a_session_whose_twin_was_on_a_crashed_edge) {
   const auto count_remaining_sessions = [](bool has_twin) {
     Scenario scenario = create_street(2, 200);

@@ -54,29 +54,5 @@ TEST_F(SlowRenderers, renderer_that_fills_one_of_four_cores_leaves_capacity_for_
   EXPECT_KNOWN_FAILURE(EXPECT_GT(capacity, 1U));
 }
 
-TEST_F(SlowRenderers, drain_passes_over_a_neighbor_whose_loads_outlast_its_deadline) {
-  constexpr Duration drain_timeout = 10s;
-  load_time = 15s;
-  options.configure_edge = [](std::size_t site_index, EdgeSettings& settings) {
-    settings.spare_renderer_count = site_index == 0 ? 2 : 24;
-  };
-  // s2 drains. Only s3 has a ready renderer for each player.
-  const auto count_remaining_players = [&](double east_m) {
-    Scenario scenario = create_street(3, 70);
-    add_arrivals(scenario, 6, 50, 0.1, east_m, east_m);
-    start_cluster(scenario);
-    cluster->advance_time(53s);
-    EXPECT_EQ(get_statistics("s2").instance_count, 6U);
-    EXPECT_EQ(get_statistics("s3").ready_renderer_count, 24U);
-    SimulatedEdge& edge = cluster->get_site("s2");
-    edge.execute([&] { edge.get_node().start_drain(100, edge.read_clock() + drain_timeout); });
-    cluster->advance_time(drain_timeout - 2s);
-    return get_statistics("s2").instance_count;
-  };
-  ASSERT_EQ(count_remaining_players(street_site_spacing_m + 40), 0U);
-  const std::uint32_t remaining_count = count_remaining_players(street_site_spacing_m - 40);
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(remaining_count, 0U));
-}
-
 }  // namespace
 }  // namespace twinrender

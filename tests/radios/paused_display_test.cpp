@@ -53,6 +53,23 @@ TEST_F(PausedDisplay, leaves_a_draining_edge_through_the_gate) {
   EXPECT_GE(cluster.get_attempts("p1").front().matched_frames, 6);
 }
 
+TEST(Drain, moves_a_handle_that_has_never_displayed_a_frame) {
+  for (const Duration display_time : {2000ms, 1ms}) {
+    Scenario scenario = create_street(2, 20);
+    add_player(scenario, 0, 0);
+    SimulatedCluster cluster(scenario, get_tiny_game());
+    cluster.advance_time(display_time);
+    cluster.get_player("p1").set_refresh_interval(1h);
+    cluster.advance_time(3s);
+    SimulatedEdge& edge = cluster.get_site("s1");
+    ASSERT_EQ(edge.get_statistics().instance_count, 1U);
+    edge.execute([&] { edge.get_node().start_drain(100, edge.read_clock() + 60s); });
+    EXPECT_TRUE(cluster.run_until([&] { return edge.get_statistics().instance_count == 0; }, 10s));
+    cluster.advance_time(2s);
+    EXPECT_EQ(cluster.get_site("s2").get_statistics().instance_count, 1U);
+  }
+}
+
 TEST(PausedDisplayOnADrainingEdge, does_not_switch_to_an_edge_with_wrong_colors) {
   Scenario scenario = create_street(2, 20);
   scenario.sites[1].defect = "chroma";

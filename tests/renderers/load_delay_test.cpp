@@ -1,4 +1,5 @@
 // The client follows the load delays that the edges state.
+#include "client/attempts/load_queue_filter.h"
 #include "renderers/engine_fixture.h"
 
 namespace twinrender {
@@ -153,6 +154,55 @@ TEST_F(LoadDelayTest, a_join_leaves_a_ready_renderer_that_hangs_in_its_first_fra
   cluster->advance_time(from_seconds(join_time_s + 1));
   EXPECT_THAT(next_step_times, testing::IsEmpty());
   EXPECT_NEAR(measure_frame_rate(), ticks_per_second, 1);
+}
+
+TEST_F(LoadDelayTest, drain_passes_over_a_neighbor_whose_loads_outlast_its_deadline) {
+  constexpr Duration drain_timeout = 10s;
+  load_time = 15s;
+  spare_counts = {2, 24, 24};
+  // s2 drains. Only s3 has a ready renderer for each player.
+  const auto count_remaining_players = [&](double east_m) {
+    Scenario scenario = create_street(3, 70);
+    add_arrivals(scenario, 6, 50, 0.1, east_m, east_m);
+    start_cluster(scenario);
+    cluster->advance_time(53s);
+    EXPECT_EQ(get_statistics("s2").instance_count, 6U);
+    EXPECT_EQ(get_statistics("s3").ready_renderer_count, 24U);
+    SimulatedEdge& edge = cluster->get_site("s2");
+    edge.execute([&] { edge.get_node().start_drain(100, edge.read_clock() + drain_timeout); });
+    cluster->advance_time(drain_timeout - 2s);
+    return get_statistics("s2").instance_count;
+  };
+  ASSERT_EQ(count_remaining_players(street_site_spacing_m + 40), 0U);
+  EXPECT_EQ(count_remaining_players(street_site_spacing_m - 40), 0U);
+}
+
+TEST_F(LoadDelayTest, drain_waits_for_a_slow_load_if_no_neighbor_is_faster) {
+  load_time = 15s;
+  spare_counts = {0, 24, 0};
+  Scenario scenario = create_street(3, 90);
+  add_arrivals(scenario, 6, 50, 0.1, street_site_spacing_m - 40, street_site_spacing_m - 40);
+  start_cluster(scenario);
+  cluster->advance_time(53s);
+  SimulatedEdge& edge = cluster->get_site("s2");
+  ASSERT_EQ(edge.get_statistics().instance_count, 6U);
+  edge.execute([&] { edge.get_node().start_drain(100, edge.read_clock() + 22s); });
+  EXPECT_TRUE(cluster->run_until([&] { return edge.get_statistics().instance_count == 0; }, 21s));
+  cluster->advance_time(2s);
+  for (const ScenarioPlayer& player : scenario.players) {
+    EXPECT_EQ(std::ranges::count(cluster->get_attempts(player.id), "source_draining", &HandoverRecord::reason), 1);
+  }
+}
+
+TEST(LoadQueueFilter, accepts_the_shortest_queue_once_the_others_have_been_asked) {
+  LoadQueueFilter filter;
+  const TimePoint start_time;
+  EXPECT_FALSE(filter.try_accept_delay(start_time, "s1", 55s));
+  EXPECT_FALSE(filter.try_accept_delay(start_time, "s2", 35s));
+  EXPECT_FALSE(filter.try_accept_delay(start_time + 3s, "s1", 52s));
+  EXPECT_TRUE(filter.try_accept_delay(start_time + 3s, "s2", 32s));
+  EXPECT_FALSE(filter.try_accept_delay(start_time + 9s, "s1", 46s));
+  EXPECT_TRUE(filter.try_accept_delay(start_time + 15s, "s1", 40s)) << "s2 has not answered for 12 s";
 }
 
 }  // namespace

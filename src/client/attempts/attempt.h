@@ -42,6 +42,7 @@ struct Attempt {
   int timely_frame_count = 0;
   /// Set by the first status in which the twin's renderer loads or warms up.
   std::optional<Preparation> preparation;
+  bool is_load_queue_accepted = false;  ///< Although it is too long for the source's drain. See LoadQueueFilter.
   /// Of the first status in which the twin's renderer has loaded and warms up.
   TimePoint warm_up_time = never;
   /// Set at admission.

@@ -124,7 +124,7 @@ bool AttemptStateMachine::handle_stream_datagram(TimePoint now, StreamEpoch stre
   }
   if (!had_renderer_failed && has_renderer_failed(*stream)) {
     if (stream == source_.get() || is_replacing_source()) {
-      replacement_backoff_.record_failure(now);
+      replacement_backoff_.record_renderer_failure(now, stream->get_site().id);
     }
     context_.selector.add_penalty(now, stream->get_site().id, lasting_failure_penalty);
   }
@@ -245,7 +245,7 @@ void AttemptStateMachine::advance_from(TimePoint now, Idle& state) {
   if (!context_.decoders.can_create_decoder() && (!source_ || !has_source_failed())) {
     return;
   }
-  if (search_ && has_source_failed() && replacement_backoff_.has_ended(now)) {
+  if (search_ && has_source_failed() && replacement_backoff_.can_start_replacement(now)) {
     start_replacement(now);
     return;
   }
@@ -373,10 +373,24 @@ void AttemptStateMachine::advance_from(TimePoint now, Matching& state) {
     fail_attempt(now, AttemptReason::twin_lossy);
   } else if (attempt_->is_standby && now >= attempt_->review_time) {
     review_standby(now);
+  } else if (!try_accept_load_queue(now)) {
+    fail_attempt(now, AttemptReason::twin_late, LoadQueueFilter::retry_delay);
   } else if (!try_await_twin(now, recovery_deadline, state.deadline)) {
     fail_attempt(now, attempt_->comparison.gate.get_last_scores() ? AttemptReason::similarity_below_threshold
                                                                   : AttemptReason::twin_late);
   }
+}
+
+bool AttemptStateMachine::try_accept_load_queue(TimePoint now) {
+  const StreamStatus& status = attempt_->twin->get_status();
+  const Duration load_delay = status.ready_delay_ms * 1ms;
+  const Duration remaining_time = source_->get_status().drain_remaining_ms * 1ms;
+  if (attempt_->is_load_queue_accepted || status.phase != StreamPhase::loading || remaining_time == Duration{} ||
+      LoadQueueFilter::is_timely(load_delay, remaining_time)) {
+    return true;
+  }
+  attempt_->is_load_queue_accepted = load_queues_.try_accept_delay(now, attempt_->destination.site.id, load_delay);
+  return attempt_->is_load_queue_accepted;
 }
 
 void AttemptStateMachine::review_standby(TimePoint now) {
@@ -408,6 +422,9 @@ void AttemptStateMachine::advance_from(TimePoint now, Replacing& state) {
     fail_attempt(now, *reason);
   } else if (should_switch_without_refresh(now)) {
     switch_to_twin(now, now, false);
+  } else if (const Candidate* successor = find_drain_successor(now)) {
+    fail_attempt(now, AttemptReason::draining, reply_timeout);
+    start_attempt(now, AttemptKind::join, *successor);
   } else if (!is_replacing_source() || (is_display_paused(now) && attempt_->twin->get_first_frame())) {
     enter_twin_state(now);
   } else if (const Candidate* destination = find_faster_destination(now)) {
@@ -424,6 +441,15 @@ void AttemptStateMachine::advance_from(TimePoint now, Replacing& state) {
     }
     fail_attempt(now, AttemptReason::twin_late);
   }
+}
+
+const Candidate* AttemptStateMachine::find_drain_successor(TimePoint now) {
+  if (source_ || !search_ || !is_display_paused(now) || !attempt_->twin->get_status().should_leave) {
+    return nullptr;
+  }
+  SearchCriteria criteria = get_search_criteria(now);
+  criteria.excluded_site_id = attempt_->destination.site.id;
+  return search_->choose_site(now, criteria);
 }
 
 bool AttemptStateMachine::should_switch_without_refresh(TimePoint now) const {
@@ -471,7 +497,7 @@ const Candidate* AttemptStateMachine::find_faster_destination(TimePoint now) {
 }
 
 SearchCriteria AttemptStateMachine::get_search_criteria(TimePoint now) const {
-  SearchCriteria criteria;
+  SearchCriteria criteria{.delayed_server_ids = replacement_backoff_.get_delayed_server_ids(now)};
   if (source_ && !source_->get_end()) {
     criteria.demand_count = std::max(1U, source_->get_status().site_instance_count);
   }

@@ -6,6 +6,7 @@
 #include "client/attempts/attempt_state.h"
 #include "client/attempts/failure_detector.h"
 #include "client/attempts/handover_planner.h"
+#include "client/attempts/load_queue_filter.h"
 #include "client/attempts/replacement_backoff.h"
 #include "client/attempts/witness_queue_monitor.h"
 #include "client/sites/site_search.h"
@@ -125,6 +126,10 @@ class AttemptStateMachine {
 
   /// Asks destination for a twin if it is far less late than the source. Ends the lifetime of the Probing state.
   void take_precaution(TimePoint now, const Candidate& destination);
+  /// Returns false if the twin of a draining source should leave its edge's queue of loads. See LoadQueueFilter.
+  [[nodiscard]] bool try_accept_load_queue(TimePoint now);
+  /// Returns another server for a join whose edge drains before any frame has been displayed, or null.
+  [[nodiscard]] const Candidate* find_drain_successor(TimePoint now);
   /// Keeps the standby twin, makes it that of an ordinary handover, or releases it.
   void review_standby(TimePoint now);
   [[nodiscard]] SearchCriteria get_search_criteria(TimePoint now) const;
@@ -176,6 +181,7 @@ class AttemptStateMachine {
   MarginMonitor margin_;  ///< Of the source.
   WitnessQueueMonitor witness_queues_;
   ReplacementBackoff replacement_backoff_;
+  LoadQueueFilter load_queues_;
   SourceHealth health_ = SourceHealth::silent;
   StreamEpoch highest_stream_epoch_ = 0;
   std::optional<IncarnationId> replaced_incarnation_id_;

@@ -176,6 +176,7 @@ bool SiteSearch::is_eligible(TimePoint now, const Candidate& candidate, const Se
   const auto exclusion = exclusions_.find(candidate.site.id);
   return candidate.has_fresh_status(now) && candidate.status->state_tick >= criteria.state_tick_min &&
          candidate.site.id != criteria.excluded_site_id &&
+         std::ranges::count(criteria.delayed_server_ids, candidate.site.id) == 0 &&
          (exclusion == exclusions_.end() || now >= exclusion->second.end_time);
 }
 

@@ -35,6 +35,8 @@ struct SearchCriteria {
   /// The source may still return. The choice then waits for no retransmitted probe, and takes only a server that has
   /// spare capacity and a ready renderer.
   bool is_hedge = false;
+  /// See ReplacementBackoff.
+  std::span<const std::string> delayed_server_ids;
 };
 
 /// Finds the server for a join or a recovery. Its scope is the nearest few sites, and grows while they lack capacity.
