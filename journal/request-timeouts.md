@@ -92,6 +92,6 @@ playout delay. They keep their wait, since the guard has no room.
 
 ## Regressions that a review found
 
-- **Short blackouts are learned more slowly.** With 30 ms at boundaries, 11 to 14 of 48 simulated handovers freeze, against 6 to 7 in 0.6.0. Without the timeouts it is 5 to 7 again, so they are the cause: a rider with playout delay
-  probably measures its next blackout too short. Switching them off only where the city has already learned a gap changed nothing. The client needs to know which frames were rendered without their request.
-- **A lossy uplink no longer moves players.** With 85% loss to one site, the view error's p99 rose from 8° to 17°. The likely cause is that 30 unrequested ticks never look silent.
+- **Short blackouts are learned more slowly.** That is [fixed](bugs/client/short-blackouts-taken-for-chance-losses.md).
+- **A lossy uplink no longer moves players.** With 85% loss to one site, the view error's p99 rose from 8° to 17°. The cause is that 30 unrequested ticks never look silent.
+  Over six seeds, 12 ticks gave 11° with 97 missed refreshes and 4 ungated switches per run, and 30 gave 18° with 14 and 0.3.

@@ -63,6 +63,7 @@ void FramePipeline::handle_update(TimePoint now, const StreamUpdate& update) {
   const TickClock& clock = context_.view->clock;
   const bool has_same_clock =
       clock.get_epoch() != 0 && update.clock_epoch == static_cast<std::uint8_t>(clock.get_epoch());
+  schedule_.set_spare_capacity(context_.view->spare_frame_ratio > 0);
   schedule_.add_update(now, update, context_.poll_interval,
                        has_same_clock ? std::optional(clock.get_seal_time(update.request.tick)) : std::nullopt);
   encoder_->handle_update(update);

@@ -4,8 +4,10 @@ namespace twinrender {
 namespace {
 
 /// An instance stops sending this many ticks after its last update, so that a client notices a broken uplink.
-/// It bridges as long a stall of the uplink as prediction does of the feed.
-constexpr TickCount unrequested_tick_count_max = prediction_tick_count_max;
+constexpr TickCount unrequested_tick_count_max = 12;
+/// With spare capacity, it bridges as long a stall of the uplink as prediction does of the feed. On a busy host, those
+/// frames would take the time of requested ones, and prolong an overload that has delayed the updates.
+constexpr TickCount optional_tick_count_max = prediction_tick_count_max;
 /// A head rarely keeps its speed for longer.
 constexpr TickCount extrapolated_tick_count_max = 6;
 /// The downlink margin of a clean link lets a frame that leaves this late still arrive in time.
@@ -132,8 +134,8 @@ TimePoint FrameSchedule::get_deadline(Tick tick) const {
 }
 
 PendingFrame FrameSchedule::get_pending_frame() const {
-  if (!timeline_id_ ||
-      next_tick_ - std::min(next_tick_, std::max(newest_request_tick_, confirmed_tick_)) > unrequested_tick_count_max) {
+  if (!timeline_id_ || next_tick_ - std::min(next_tick_, std::max(newest_request_tick_, confirmed_tick_)) >
+                           (has_spare_capacity_ ? optional_tick_count_max : unrequested_tick_count_max)) {
     return {};
   }
   return {.deadline = get_deadline(next_tick_),

@@ -28,6 +28,8 @@ class FrameSchedule {
   /// seal_time is that of the update's tick. It is absent if the client follows another tick clock than the edge.
   void add_update(TimePoint now, const StreamUpdate& update, Duration poll_interval,
                   std::optional<TimePoint> seal_time = std::nullopt);
+  /// Spare capacity lets an instance render more ticks without updates.
+  void set_spare_capacity(bool has_spare_capacity) { has_spare_capacity_ = has_spare_capacity; }
   /// Takes a repeated request, unless its tick has been finished or lies far ahead.
   void add_repeated_request(const FrameRequest& request);
   [[nodiscard]] PendingFrame get_pending_frame() const;
@@ -85,6 +87,7 @@ class FrameSchedule {
   /// These two are of the newest update.
   std::uint8_t input_wait_ms_ = 0;
   bool is_pose_predicted_ = false;
+  bool has_spare_capacity_ = true;
   std::optional<std::uint8_t> timeline_id_;
   std::uint8_t frame_rate_ = ticks_per_second;  ///< Of the newest request.
   /// The deadline of tick origin_tick_, less budget_extension_. The window outlasts a delay spike of the uplink.

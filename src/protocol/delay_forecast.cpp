@@ -58,7 +58,9 @@ void DelayForecast::record_recurrence(TimePoint now, Duration length, Duration i
   if (interval >= memory_time) {
     return;
   }
-  const double closeness = std::max(1 - to_seconds(interval) / to_seconds(cluster_interval), 0.0);
+  // Short delays form a cluster only if all of it fits into their memory_time.
+  const Duration interval_max = std::min(cluster_interval, memory_time / (cluster_size - 1));
+  const double closeness = std::max(1 - to_seconds(interval) / to_seconds(interval_max), 0.0);
   Prediction prediction{length + from_seconds((cluster_size - 1) * closeness * to_seconds(length)), now, now};
   std::erase_if(predictions_, [&](const Prediction& other) { return other.expiry_time <= now; });
   for (const Prediction& other : predictions_) {

@@ -123,6 +123,19 @@ TEST(FrameSchedule, stops_rendering_without_updates_and_resumes_at_the_current_t
   EXPECT_TRUE(schedule.get_pending_frame().is_due(start_time + 4s, 740, poll_interval));
 }
 
+TEST(FrameSchedule, renders_beyond_12_unrequested_ticks_only_with_spare_capacity) {
+  for (const auto& [has_spare_capacity, expected_count] : {std::pair{false, 13}, {true, 31}}) {
+    FrameSchedule schedule;
+    schedule.set_spare_capacity(has_spare_capacity);
+    schedule.add_update(start_time, create_update(500), poll_interval);
+    int frame_count = 0;
+    for (; frame_count < 100 && schedule.get_pending_frame().deadline != never; ++frame_count) {
+      finish_frame(schedule);
+    }
+    EXPECT_EQ(frame_count, expected_count);
+  }
+}
+
 /// Returns an update of a client whose playout delay is about 120 ms.
 StreamUpdate create_early_update(Tick tick) {
   StreamUpdate update = create_update(tick);

@@ -60,6 +60,17 @@ TEST(LateRequests, an_uplink_outage_of_450_ms_costs_no_refresh) {
   }
 }
 
+TEST(LateRequests, the_first_few_riders_teach_the_others_a_short_blackout) {
+  Scenario scenario = create_street(4, 40);
+  scenario.link.handover_blackout_ms = 30;
+  for (int index = 0; index < 16; ++index) {
+    add_player(scenario, 60 + index, 800 + index);
+  }
+  const Evaluation evaluation = run_scenario(scenario);
+  EXPECT_EQ(evaluation.get_figure("handover_count"), 48);
+  EXPECT_LE(evaluation.get_figure("frozen_handover_count"), 8);
+}
+
 TEST(LateRequests, at_one_edge_of_an_overlap_delay_the_switch_by_less_than_they_last) {
   const double undisturbed_ms = run_scenario(create_long_ride()).get_figure("overlap_p50_ms").value();
   for (const std::size_t site_index : {0, 1}) {

@@ -58,6 +58,17 @@ TEST(SlowedHost, costs_no_latency_after_it_has_recovered) {
   EXPECT_LE(evaluation.get_figure("pose_age_p99_ms"), 36);
 }
 
+TEST(SlowedHost, stalls_that_the_least_playout_delay_covers_keep_the_reference_guards) {
+  Scenario scenario = create_riders(16, 2);
+  for (std::size_t index = 0; index < scenario.sites.size(); ++index) {
+    scenario.node_stalls.push_back({FaultTarget::edge_site, index, 0.5, scenario.duration_s, 0.3, 0.01});
+  }
+  const Evaluation evaluation = run_scenario(scenario);
+  EXPECT_LE(evaluation.get_figure("tap_latency_p99_ms"), 120);
+  EXPECT_LE(evaluation.get_figure("predicted_frames_percent"), 0.5);
+  EXPECT_EQ(evaluation.get_figure("missed_refresh_count"), 0);
+}
+
 /// Returns the refreshes that are missed from 3 s on. From 1 s on, the path of the first stalled_count of 20 players
 /// holds its datagrams for 8 to 26 ms at a time.
 double count_misses_with_short_stalls(std::size_t stalled_count) {

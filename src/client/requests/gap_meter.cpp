@@ -10,10 +10,12 @@ constexpr Duration recurrence_interval_max = 30s;
 /// A blackout of one tick in every second loses less.
 constexpr double blackout_loss_share_max = 0.02;
 
-/// True if one resend after an isolated loss explains the delay of arrival.
-bool is_single_resend(const ClientContext& context, const Stream& source, const FrameArrival& arrival, Duration delay) {
-  return arrival.is_resent && !context.link.get_estimate().has_long_bursts() &&
-         delay <= base_slack + source.get_round_trip() + tick_period;
+/// True if one resend after an isolated loss explains the delay of arrival. A frame with an older pose than its
+/// request's has also lost that request, and only a gap of the radio takes both directions at once.
+bool is_single_resend(const ClientContext& context, const Stream& source, const SentRequest& sent,
+                      const FrameArrival& arrival, Duration delay) {
+  return arrival.is_resent && arrival.pose_time >= sent.request.pose.sample_time &&
+         !context.link.get_estimate().has_long_bursts() && delay <= base_slack + source.get_round_trip() + tick_period;
 }
 
 }  // namespace
@@ -43,9 +45,9 @@ std::optional<Gap> GapMeter::measure_gap(TimePoint now, const ClientContext& con
     }
     if (const Duration delay = measure_delay(context, source, *sent, *arrival);
         delay > base_slack + sent->postponement) {
-      gap_ = delay > gap_.length
-                 ? Gap{delay, arrival->edge_delay > delay / 2, is_single_resend(context, source, *arrival, delay)}
-                 : gap_;
+      gap_ = delay > gap_.length ? Gap{delay, arrival->edge_delay > delay / 2,
+                                       is_single_resend(context, source, *sent, *arrival, delay)}
+                                 : gap_;
     } else if (gap_.length > Duration{}) {
       return std::exchange(gap_, {});
     }
@@ -86,7 +88,7 @@ Duration GapMeter::measure_delay(const ClientContext& context, const Stream& sou
     return {};
   }
   // More parity would have repaired a chance loss. A short blackout takes the parity too, and recurs.
-  if (is_single_resend(context, source, arrival, delay)) {
+  if (is_single_resend(context, source, sent, arrival, delay)) {
     // A frame that a late edge has omitted is resent too, but leaves no hole in the packet numbers.
     const LinkEstimate& link = context.link.get_estimate();
     const bool has_other_cause =

@@ -118,8 +118,9 @@ void Stream::accept_frame(ReceivedFrame frame) {
   const FrameHeader& header = frame.header;
   first_frame_ = first_frame_.value_or(FirstFrame{header.tick, frame.receive_time});
   is_granted_ = is_granted_ || header.is_granted;
-  arrivals_[header.tick % arrivals_.size()] = {header.tick, header.state_tick, frame.receive_time,
-                                               header.edge_delay_ms * 1ms, frame.is_resent};
+  arrivals_[header.tick % arrivals_.size()] = {header.tick,        header.state_tick,
+                                               frame.receive_time, header.edge_delay_ms * 1ms,
+                                               frame.is_resent,    header.pose.sample_time};
   newest_tick_ = std::max(newest_tick_, header.tick);
   decode_queue_->add_frame(std::move(frame));
 }

@@ -21,6 +21,7 @@ struct FrameArrival {
   TimePoint time;
   Duration edge_delay{};  ///< See FrameHeader::edge_delay_ms.
   bool is_resent = false;
+  Duration pose_time = Duration::max();  ///< The sample_time of the frame's pose.
 };
 
 struct RoundTripSample {
