@@ -142,5 +142,18 @@ TEST(Thrashing, the_last_round_trip_of_a_dead_source_does_not_prevent_its_replac
             5);
 }
 
+TEST(AttemptLimit, covers_the_handovers_to_a_lossy_site_of_four_servers) {
+  Scenario scenario = create_server_street({1, 4}, 100, 30);
+  add_player(scenario, 0, 0).waypoints = {{0, {100, 0}}, {3, {300, 0}}, {30, {300, 0}}};
+  scenario.link_events = {
+      {0, 30, std::nullopt, std::vector<std::size_t>{1, 2, 3, 4}, {{&LinkParameters::loss_percent, 30}}}};
+  SimulatedCluster cluster = start_cluster(scenario);
+  cluster.advance_time(29s);
+  ASSERT_EQ(cluster.get_player("p1").get_status().serving_site_id, "s1-1");
+  const auto attempt_count = std::ranges::count(cluster.get_attempts("p1"), "twin_lossy", &HandoverRecord::reason);
+  ASSERT_GT(attempt_count, 0);
+  EXPECT_LE(attempt_count, 3);
+}
+
 }  // namespace
 }  // namespace twinrender

@@ -21,9 +21,11 @@ void record_failed_attempt(TimePoint now, SiteSelector& selector, const Attempt&
     }
   } else if (refusal_delay && reason != AttemptReason::feed_lagging) {
     selector.record_refusal(now, site_id, *refusal_delay);
-  } else if (reason == AttemptReason::twin_lossy) {
-    // A lossy path says nothing about other sites, so it does not count toward the limit on attempts.
+  } else if (reason == AttemptReason::twin_lossy && attempt.summary.reason == AttemptReason::source_draining) {
+    // A lossy path says nothing about other sites, so it does not use up the attempts of a drain.
     selector.add_penalty(now, site_id, lasting_failure_penalty);
+  } else if (reason == AttemptReason::twin_lossy) {
+    selector.record_failure(now, site_id, lasting_failure_penalty);
   } else {
     selector.record_failure(now, site_id,
                             attempt.twin && is_lagging(*attempt.twin, *source) ? damping_window : failure_penalty);
