@@ -142,6 +142,9 @@ bool EdgeNode::try_accept_pending_sites() {
 }
 
 void EdgeNode::run_maintenance(TimePoint now) {
+  for (const DetachCommand& detach : exchange_.cancelled_twins.take_all()) {
+    table_.detach_remote_instance(now, detach);
+  }
   for (const auto& [session_id, freeze] : exchange_.network_freezes.take_all()) {
     freeze_quorum_.record_freeze(now, session_id, freeze);
   }

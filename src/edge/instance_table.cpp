@@ -7,9 +7,9 @@ namespace {
 
 constexpr Duration attach_retry_interval = 60ms;
 constexpr Duration orphan_check_interval = 250ms;
-/// A dead source cannot detach itself, so its successor does. The feed does not show the result, hence the repeats.
-constexpr int source_detach_count_max = 3;
-constexpr Duration source_detach_interval = 2s;
+/// The feed does not show whether an instance of another edge has ended, hence the repeats.
+constexpr int remote_detach_count_max = 3;
+constexpr Duration remote_detach_interval = 2s;
 /// The repeats outlast a failover. After them, the session's expiry closes it.
 constexpr Duration close_retry_interval = 250ms;
 constexpr int close_repeat_count_max = 40;
@@ -84,6 +84,7 @@ void InstanceTable::reconcile_instances(TimePoint now, const EdgeView& view) {
   for (auto entry = entries_.begin(); entry != entries_.end();) {
     entry = reconcile_instance(now, view, entry->second) ? std::next(entry) : remove_entry(entry);
   }
+  repeat_detaches(now);
   if (now >= next_orphan_check_time_ && !view.versions.empty()) {
     next_orphan_check_time_ = now + orphan_check_interval;
     detach_orphans(*view.versions.back());
@@ -166,11 +167,25 @@ void InstanceTable::repeat_attach(TimePoint now, Entry& entry) {
   if (!entry.live_tick) {
     feed_.submit_command(attach);
     entry.next_submit_time = now + attach_retry_interval;
-  } else if (attach.source_epoch != 0 && entry.source_detach_count < source_detach_count_max &&
-             entry.record->is_displayed()) {
-    submit_detach({attach.session_id, attach.source_epoch, attach.incarnation_id});
-    ++entry.source_detach_count;
-    entry.next_submit_time = now + source_detach_interval;
+  } else if (attach.source_epoch != 0 && !entry.has_detached_source && entry.record->is_displayed()) {
+    detach_remote_instance(now, {attach.session_id, attach.source_epoch, attach.incarnation_id});
+    entry.has_detached_source = true;
+  }
+}
+
+void InstanceTable::detach_remote_instance(TimePoint now, const DetachCommand& detach) {
+  submit_detach(detach);
+  repeated_detaches_.push_back({detach, now + remote_detach_interval});
+}
+
+void InstanceTable::repeat_detaches(TimePoint now) {
+  for (; !repeated_detaches_.empty() && now >= repeated_detaches_.front().next_submit_time;
+       repeated_detaches_.pop_front()) {
+    const RepeatedDetach& detach = repeated_detaches_.front();
+    submit_detach(detach.command);
+    if (detach.submit_count + 1 < remote_detach_count_max) {
+      repeated_detaches_.push_back({detach.command, now + remote_detach_interval, detach.submit_count + 1});
+    }
   }
 }
 

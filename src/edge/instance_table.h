@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <deque>
+
 #include "edge/admission/frame_rate_limit.h"
 #include "edge/admission/reservation.h"
 #include "edge/edge_view.h"
@@ -46,6 +48,8 @@ class InstanceTable {
   void insert_instance(TimePoint now, std::shared_ptr<InstanceRecord> record, Reservation reservation,
                        AttachCommand attach);
 
+  /// Detaches an instance that its client has left, since a dead edge cannot. It would keep the session open.
+  void detach_remote_instance(TimePoint now, const DetachCommand& detach);
   void handle_rejection(const AttachRejection& rejection);
   void reconcile_instances(TimePoint now, const EdgeView& view);
   /// If the state ends a pause of the feed, it repeats the pending attaches at once, since a failover has lost them.
@@ -92,9 +96,14 @@ class InstanceTable {
     /// The last state tick that showed the instance. Absent until its attach has committed.
     std::optional<Tick> live_tick;
     TimePoint next_submit_time;
-    int source_detach_count = 0;
+    bool has_detached_source = false;
     int close_repeat_count = 0;
     Tick live_restore_tick = 0;  ///< HistoryId::restore_tick at live_tick.
+  };
+  struct RepeatedDetach {
+    DetachCommand command;
+    TimePoint next_submit_time;
+    int submit_count = 1;
   };
   using Entries = absl::btree_map<Key, Entry>;
 
@@ -103,6 +112,7 @@ class InstanceTable {
   /// Returns false once the repeats are exhausted. session may be null.
   bool repeat_close(TimePoint now, const SessionView* session, Entry& entry);
   void repeat_attach(TimePoint now, Entry& entry);
+  void repeat_detaches(TimePoint now);
   void detach_orphans(const WorldVersion& version);
   /// Submits nothing for an instance whose close is pending, since a close needs a live instance.
   void submit_detach(const DetachCommand& detach);
@@ -111,6 +121,7 @@ class InstanceTable {
   FeedClient& feed_;
   ReservationPool reservation_pool_;
   Entries entries_;
+  std::deque<RepeatedDetach> repeated_detaches_;  ///< By next_submit_time.
   TimePoint next_orphan_check_time_ = distant_past;
   TimePoint state_time_ = distant_past;  ///< Of the last handle_new_state().
 };

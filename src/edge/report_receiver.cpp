@@ -25,6 +25,11 @@ void truncate_site_ids(SessionReport& report) {
   }
 }
 
+/// An edge that has not replied may have submitted the attach nonetheless.
+bool may_have_left_twin(const AttemptSummary& attempt) {
+  return attempt.outcome == AttemptOutcome::cancelled || attempt.reason == AttemptReason::no_reply;
+}
+
 }  // namespace
 
 void ReportReceiver::handle_reports(TimePoint now, SessionReports message, Duration clock_offset,
@@ -49,6 +54,9 @@ void ReportReceiver::handle_reports(TimePoint now, SessionReports message, Durat
           (freeze->cause == FreezeCause::network || freeze->cause == FreezeCause::reference_lost)) {
         context.exchange.network_freezes.push({record.identity.session_id, freeze->missed_refresh_count * tick_period});
       }
+    }
+    if (report.attempt && may_have_left_twin(*report.attempt)) {
+      context.exchange.cancelled_twins.push({record.identity.session_id, report.attempt->epoch, record.incarnation_id});
     }
     unconfirmed_events_.push_back(
         {record.identity.session_id, record.account_id, record.incarnation_id, std::move(report)});

@@ -75,6 +75,8 @@ class WorkerExchange {
   /// A dropped command is repeated like a lost one.
   Mailbox<Command> commands{65'536};
   Mailbox<ReceivedReports> received_reports{8192};
+  /// The twins that clients have given up.
+  Mailbox<DetachCommand> cancelled_twins{8192};
   Mailbox<ReportedStall> reported_stalls{8192};
   /// The reported freezes that the server's network may have caused.
   Mailbox<std::pair<SessionId, Duration>> network_freezes{8192};
