@@ -105,6 +105,7 @@ void DecodeQueue::discard_decoder() {
   pending_frames_.clear();
   is_decoder_starting_ = false;
   creation_time_.reset();
+  has_replaced_decoder_ = true;
   decoder_.reset();
 }
 
@@ -188,7 +189,10 @@ void DecodeQueue::submit_next_frame(TimePoint now, const UnlockedRunner& run_unl
     job.output->pixels.resize(job.frame_size);
     job.status = job.decoder->submit_frame(job.frame.header.get_link(), job.frame.get_image(), job.output->pixels);
   });
-  creation_time_.reset();
+  // A decoder may start up with its first frame. If that has failed once, the stream may be undecodable instead.
+  if (has_replaced_decoder_) {
+    creation_time_.reset();
+  }
   // A report has already ended the frame.
   if (pending_frames_.empty()) {
     return;
@@ -198,6 +202,7 @@ void DecodeQueue::submit_next_frame(TimePoint now, const UnlockedRunner& run_unl
     return;
   }
   pending_frames_.clear();
+  creation_time_.reset();
   if (job.status == SubmissionResult::succeeded) {
     add_picture(std::move(job.output));
   } else {
@@ -245,6 +250,7 @@ std::optional<DecodeQueue::PendingFrame> DecodeQueue::take_pending_frame(Tick ti
 }
 
 void DecodeQueue::add_picture(std::shared_ptr<DecodedFrame> frame) {
+  creation_time_.reset();
   decoded_tick_ = frame->header.tick;
   decoded_frames_.push_back(std::move(frame));
   // A backlog could never shrink if each of its surfaces waited for a refresh.

@@ -61,7 +61,8 @@ class DecodeQueue : public std::enable_shared_from_this<DecodeQueue> {
   [[nodiscard]] bool has_decoder() const { return decoder_ != nullptr; }
   /// Requires has_decoder().
   [[nodiscard]] DecoderId get_decoder_id() const { return decoder_->get_id(); }
-  /// True from the decoder's start until it has taken its first frame, for a bounded time.
+  /// True from the decoder's start until its first picture, for a bounded time. That of a replacement ends as it takes
+  /// its first frame.
   [[nodiscard]] bool is_creating_decoder(TimePoint now) const;
   /// Shares the decoder with borrower, which has none. This queue decodes nothing while borrower exists. Each
   /// queue starts or resumes at a later keyframe, so the decoder sees one stream. Must not overlap with
@@ -115,7 +116,8 @@ class DecodeQueue : public std::enable_shared_from_this<DecodeQueue> {
   Tick discarded_tick_ = 0;
   Tick expired_tick_ = 0;
   bool is_decoder_starting_ = false;
-  std::optional<TimePoint> creation_time_;  ///< Set until the decoder has taken its first frame.
+  bool has_replaced_decoder_ = false;
+  std::optional<TimePoint> creation_time_;  ///< See is_creating_decoder().
   std::shared_ptr<Decoder> decoder_;
   std::weak_ptr<const DecodeQueue> decoder_borrower_;
 };

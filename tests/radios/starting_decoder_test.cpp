@@ -1,5 +1,4 @@
 // An asynchronous decoder that starts up with its first keyframe, as hardware decoders do.
-#include "support/known_issue.h"
 #include "support/simulated_street.h"
 #include "video/stream_codecs.h"
 
@@ -73,8 +72,8 @@ TEST(SlowFirstPicture, join_stays_at_the_nearest_edge) {
     return std::string(device.get_status().serving_site_id);
   };
   ASSERT_EQ(find_joined_site(700ms, 0ms), "s1");
-  const std::string site_id = find_joined_site(0ms, 700ms);
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(site_id, "s1"));
+  EXPECT_EQ(find_joined_site(0ms, 700ms), "s1");
+  EXPECT_EQ(find_joined_site(0ms, 1200ms), "s1");
 }
 
 }  // namespace
