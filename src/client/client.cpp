@@ -35,7 +35,16 @@ class Client::Implementation {
     }
   }
 
+  /// Call it whenever the host runs the client.
+  void record_wakeup(TimePoint now) {
+    if (const TimePoint due_time = std::max(deadline, std::exchange(wakeup_time, now));
+        now - silence_timeout > due_time) {
+      context.session.record_suspension(due_time, now);
+    }
+  }
+
   bool handle_datagram(TimePoint now, MutableByteView datagram) {
+    record_wakeup(now);
     const std::optional<DatagramHeader> header = parse_datagram_header(datagram);
     if (header && header->type == DatagramType::handshake_reply) {
       return handle_handshake_reply(now, datagram);
@@ -124,6 +133,7 @@ class Client::Implementation {
   bool is_video_work_deferred = false;
   std::optional<ViewProjection> projection;  ///< Set if reprojection is enabled.
   TimePoint deadline;
+  TimePoint wakeup_time = never;
   std::uint64_t rejected_datagram_count = 0;
   std::array<std::optional<StreamRoute>, 4> recent_routes;  ///< Of the latest streams.
   FlowMonitor flows;
@@ -253,6 +263,7 @@ void Client::handle_timeout(TimePoint now) {
   if (now < get_deadline()) {
     return;
   }
+  client.record_wakeup(now);
   if (client.context.selector.has_position()) {
     const Stream* source = client.attempts.get_source();
     client.flows.handle_timeout(

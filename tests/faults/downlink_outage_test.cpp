@@ -1,4 +1,6 @@
 // A client's downlink fails for longer than the session timeout, while its uplink works.
+#include <set>
+
 #include "support/known_issue.h"
 #include "support/simulated_street.h"
 
@@ -159,6 +161,33 @@ TEST_F(DownlinkOutage, replayed_probe_renews_nothing_after_a_cold_restart_has_se
     }
   }
   EXPECT_EQ(count_sessions(), 0U);
+}
+
+TEST(LongDownlinkOutage, ends_with_no_logic_outage) {
+  const auto has_logic_outage = [](Duration outage_duration) {
+    Scenario scenario = create_street(2, 90);
+    add_players(scenario, 10, 0, 0);
+    std::set<OutageReason> reasons;
+    const auto record_reason = [&](const ClientEvent& event) {
+      if (const auto* stop = std::get_if<FramesStopped>(&event)) {
+        reasons.insert(stop->reason);
+      }
+    };
+    SimulatedCluster cluster(
+        scenario, get_tiny_game(),
+        {.state_check_interval = ticks_per_second,
+         .configure_player = [&](std::size_t, PlayerOptions& options) { options.event_observer = record_reason; }});
+    cluster.advance_time(3s);
+    cluster.set_datagram_filter(
+        [](const RadioDatagram& datagram) { return datagram.direction == LinkDirection::uplink; });
+    cluster.advance_time(outage_duration);
+    cluster.set_datagram_filter(nullptr);
+    cluster.advance_time(3s);
+    EXPECT_FALSE(reasons.empty());
+    return reasons.contains(OutageReason::logic_outage);
+  };
+  ASSERT_FALSE(has_logic_outage(20s));
+  EXPECT_FALSE(has_logic_outage(70s));
 }
 
 }  // namespace

@@ -204,33 +204,5 @@ TEST(FalseReports, expired_session_that_every_backup_contains_is_not_rolled_back
   EXPECT_KNOWN_FAILURE(EXPECT_EQ(reason, AttemptReason::session_closed));
 }
 
-TEST(FalseReports, end_of_a_long_downlink_outage_is_no_logic_outage) {
-  const auto has_logic_outage = [](Duration outage_duration) {
-    Scenario scenario = create_street(2, 90);
-    add_players(scenario, 10, 0, 0);
-    std::set<OutageReason> reasons;
-    const auto record_reason = [&](const ClientEvent& event) {
-      if (const auto* stop = std::get_if<FramesStopped>(&event)) {
-        reasons.insert(stop->reason);
-      }
-    };
-    SimulatedCluster cluster(
-        scenario, get_tiny_game(),
-        {.state_check_interval = ticks_per_second,
-         .configure_player = [&](std::size_t, PlayerOptions& options) { options.event_observer = record_reason; }});
-    cluster.advance_time(3s);
-    cluster.set_datagram_filter(
-        [](const RadioDatagram& datagram) { return datagram.direction == LinkDirection::uplink; });
-    cluster.advance_time(outage_duration);
-    cluster.set_datagram_filter(nullptr);
-    cluster.advance_time(3s);
-    EXPECT_FALSE(reasons.empty());
-    return reasons.contains(OutageReason::logic_outage);
-  };
-  ASSERT_FALSE(has_logic_outage(20s));
-  const bool is_reported = has_logic_outage(70s);
-  EXPECT_KNOWN_FAILURE(EXPECT_FALSE(is_reported));
-}
-
 }  // namespace
 }  // namespace twinrender

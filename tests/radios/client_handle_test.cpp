@@ -346,6 +346,30 @@ TEST(Handover, completes_if_the_credentials_change_during_its_request) {
   expect_handovers_without_freeze(cluster.evaluate_run(), 1);
 }
 
+TEST(SuspendedJoin, has_a_frame_within_2_s_of_its_resumption_on_a_dropped_flow) {
+  const auto resume_within_2_s = [](Duration suspension_start_time) {
+    Scenario scenario = create_street(2, 20);
+    add_player(scenario, 0, 0);
+    scenario.link.base_delay_ms = 60;
+    SimulatedCluster cluster(scenario, get_tiny_game(), {.state_check_interval = ticks_per_second});
+    SimulatedDevice& player = cluster.get_player("p1");
+    cluster.advance_time(suspension_start_time);
+    player.suspend(3s);
+    cluster.advance_time(1s);
+    cluster.set_datagram_filter(
+        [&player, address = player.get_address()](const RadioDatagram&) { return player.get_address() != address; });
+    // The frames that have waited in its socket do not count.
+    cluster.advance_time(2500ms);
+    const std::uint64_t frame_count = cluster.get_player_counters().frame_count;
+    const auto has_frame = [&] { return cluster.get_player_counters().frame_count > frame_count; };
+    const bool is_in_time = cluster.run_until(has_frame, 1500ms);
+    EXPECT_TRUE(cluster.run_until(has_frame, 5s));
+    return is_in_time;
+  };
+  ASSERT_TRUE(resume_within_2_s(3s));
+  EXPECT_TRUE(resume_within_2_s(80ms));
+}
+
 TEST(Join, completes_if_the_round_trip_has_risen_during_its_search) {
   Scenario scenario = create_street(2, 20);
   add_player(scenario, 0, 0);

@@ -17,8 +17,10 @@ Tick get_timely_tick(const PresentationTimeline& timeline, const Stream& source)
 
 Tick get_status_tick(TimePoint now, const PresentationTimeline& timeline, const StreamStatus& status) {
   // The site's clock is late if its feed is slow, and the echoed time is early if the uplink is.
-  const TimePoint send_time_min = std::clamp(TimePoint(status.echoed_time), now - 1min, now);
-  return std::max(get_sealing_tick(status.clock), timeline.get_current_tick(send_time_min));
+  const TimePoint send_time_min = std::min(TimePoint(status.echoed_time), now);
+  const Tick site_tick = get_sealing_tick(status.clock);
+  // The timeline does not extrapolate to an arbitrary time, and a later one would make an old status look stale.
+  return send_time_min < now - 1min ? site_tick : std::max(site_tick, timeline.get_current_tick(send_time_min));
 }
 
 SourceHealth assess_source_health(TimePoint now, FailureDetector& detector, const ClientContext& context,

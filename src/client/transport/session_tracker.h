@@ -56,13 +56,21 @@ class SessionTracker {
     if (request_time >= reply_wait_start_time_ && request_time <= now) {
       reply_wait_start_time_ = request_time;
       reply_round_trip_ = now - request_time;
+      if (request_time <= suspension_start_time_) {
+        reply_round_trip_ -= suspension_duration_;
+      }
     }
+  }
+  /// The client has not run from start_time to end_time. A reply may have waited in its socket for all of that time.
+  void record_suspension(TimePoint start_time, TimePoint end_time) {
+    suspension_start_time_ = start_time;
+    suspension_duration_ = end_time - start_time;
   }
   /// True if the probes of the last session_renewal_interval have got neither a reply nor a frame.
   [[nodiscard]] bool is_reply_overdue(TimePoint now) const {
     return now - session_renewal_interval >= reply_wait_start_time_;
   }
-  /// Of the latest handshake reply.
+  /// Of the latest handshake reply, without a suspension.
   [[nodiscard]] Duration get_reply_round_trip() const { return reply_round_trip_; }
 
   /// Takes SiteUpdate::corrected_tick.
@@ -105,6 +113,8 @@ class SessionTracker {
   /// The send time of the first probe since the last frame, or of the newest answered request since then.
   TimePoint reply_wait_start_time_ = never;
   Duration reply_round_trip_{};
+  TimePoint suspension_start_time_ = distant_past;
+  Duration suspension_duration_{};
   /// The first state tick that a frame may have shown and no StateCorrected covers.
   std::optional<Tick> first_unreported_tick_;
 };
