@@ -104,6 +104,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 
 - [Feed and interest](feed-and-interest.md)
 - [A feed for a crowd](crowd-feed.md)
+- [Fetching the records of arriving sessions](record-fetching.md)
 - [Players saw a diverged replica's world](feed-confirmation.md)
 - [Update flood](update-flood.md)
 - [Logic tier speed](logic-tier-speed.md)

@@ -140,6 +140,10 @@ bool FramePipeline::try_submit_frame(TimePoint now, Tick tick, Duration wait_tim
   if (session == nullptr) {
     return false;
   }
+  if (!session->has_all_records()) {
+    preparation_phase_ = StreamPhase::loading;
+    return false;
+  }
   if (is_deferred(tick)) {
     record_lateness(now, tick_period, context_);
     context_.counters.missed_ticks.add(record_.get_view_count());
@@ -248,7 +252,8 @@ void FramePipeline::advance_skipped_ticks(const Scene& scene, Tick previous_stat
   for (Tick tick = std::max(previous_tick + 1, oldest_tick); tick < renderer_tick_; ++tick) {
     const std::optional<StateAtTick> state = context_.view->find_state(
         tick, std::max(previous_state_tick, subtract_saturated(tick, scene.tick - scene.state_tick)));
-    if (const SessionView* session = state ? record_.find_attached_session(*state->version) : nullptr) {
+    if (const SessionView* session = state ? record_.find_attached_session(*state->version) : nullptr;
+        session != nullptr && session->has_all_records()) {
       previous_state_tick = state->state_tick;
       state->version->collect_visible_entities(*session, visibility_cache_, context_.entities);
       Scene skipped_scene{tick,

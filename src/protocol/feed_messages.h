@@ -23,6 +23,18 @@ inline constexpr ProtocolVersions feed_protocol_versions{.min = 7, .max = 7};
 /// Rises with each subscription of an edge process. 0 means none.
 using SubscriptionId = std::uint32_t;
 
+/// Asks for the data of OmittedRecords. A node answers it at once, with or without a subscription.
+struct RecordRequest {
+  std::uint64_t id = 0;
+  SessionId session_id = 0;
+  std::vector<RecordKey> keys;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.id, self.session_id, self.keys); }
+};
+
+/// Of one FeedRequest.
+inline constexpr std::size_t record_request_count_max = 64;
+
 /// Every message from an edge. It restates the connection's whole state, so a node needs no handshake.
 struct FeedRequest {
   ProtocolVersions protocol_versions = feed_protocol_versions;
@@ -47,11 +59,15 @@ struct FeedRequest {
   std::uint64_t seen_cluster_id = 0;
   /// Selects the sites that a subscription gets, which are all without it. Only a request that starts one needs it.
   std::optional<GeoPosition> site_position;
+  /// Permits FeedUpdate::omitted_records.
+  bool can_fetch_records = false;
+  std::vector<RecordRequest> record_requests;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.protocol_versions, self.view_range_cm, self.boot_id, self.subscription_id, self.received_update_count,
           self.ping_time, self.commands, self.cluster_id, Compact(self.seen_tick), Compact(self.seen_clock_epoch),
-          Compact(self.visible_entity_count_max), self.seen_position, self.seen_cluster_id, self.site_position);
+          Compact(self.visible_entity_count_max), self.seen_position, self.seen_cluster_id, self.site_position,
+          self.can_fetch_records, self.record_requests);
   }
   static constexpr std::size_t fixed_field_count = 3;
 };
@@ -150,6 +166,33 @@ struct RecordChange {
   static void visit_fields(auto& self, auto& visit) { visit(self.session_id, self.key, self.data); }
 };
 
+/// A record without its data.
+struct OmittedRecord {
+  RecordKey key = 0;
+  std::uint64_t digest = 0;  ///< See compute_record_digest().
+  std::uint16_t size = 0;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.key, self.digest, self.size); }
+  static constexpr std::size_t fixed_field_count = 3;
+};
+
+/// Records of a session's account that the edge has from an earlier update, or else must fetch.
+struct OmittedRecords {
+  SessionId session_id = 0;
+  std::vector<OmittedRecord> records;  ///< In ascending key order.
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.session_id, self.records); }
+};
+
+/// The requested records as the node has them now, which may differ from any update's. It is empty unless the session
+/// has an instance on the edge.
+struct RecordReply {
+  std::uint64_t request_id = 0;
+  std::vector<RecordChange> records;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.request_id, self.records); }
+};
+
 /// A session at the end of a tick in which its instances on the edge changed.
 struct SessionSnapshot {
   SessionId session_id = 0;
@@ -215,17 +258,19 @@ struct FeedUpdate {
   ContentVersion content_version = 0;
   /// For the sessions that the edge holds. A SessionSnapshot starts without records.
   std::vector<RecordChange> record_changes;
+  /// The other records of this update's SessionSnapshots. They apply before record_changes.
+  std::vector<OmittedRecords> omitted_records;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.subscription_id, self.clock, self.tick, self.previous_tick, self.is_snapshot, self.cell_changes,
           self.dropped_cell_keys, self.inputs, self.sessions, self.rejections, self.site_changes, self.deferred_share,
           self.site_lease, self.members, self.stall_digest, Compact(self.corrected_tick), self.history_id,
-          self.position, self.content_version, self.record_changes);
+          self.position, self.content_version, self.record_changes, self.omitted_records);
   }
   static constexpr std::size_t fixed_field_count = 1;
 };
 
-using FeedResponse = std::variant<FeedPong, FeedUpdate>;
+using FeedResponse = std::variant<FeedPong, FeedUpdate, RecordReply>;
 template <>
 inline constexpr Encoding message_encoding<FeedResponse> = Encoding::tagged;
 

@@ -2,33 +2,47 @@
 
 #include <memory>
 #include <optional>
+#include <vector>
 
-#include "protocol/sha256.h"
-#include "world/state_hash.h"
+#include "protocol/time.h"
+#include "twinrender/game.h"
 
 namespace twinrender {
 
-/// An edge's copy of one account's records. Its own copies share the data.
+/// Identifies a record's key and data. It is a prefix of their SHA-256.
+[[nodiscard]] std::uint64_t compute_record_digest(RecordKey key, ByteView data);
+
+/// An edge's copy of one record, which all RecordSets with that record share. Its data may arrive later. Until then,
+/// only the thread of the feed uses it, and afterwards it is immutable.
+struct SharedRecord {
+  RecordKey key = 0;
+  std::uint64_t digest = 0;  ///< See compute_record_digest().
+  std::size_t size = 0;
+  std::optional<Bytes> data;
+  std::uint64_t hash = 0;  ///< hash_record(), once it has data.
+  /// The data is not requested again before this time.
+  TimePoint request_deadline = distant_past;
+
+  void store_data(ByteView bytes);
+};
+
+using SharedRecordPointer = std::shared_ptr<SharedRecord>;
+
+[[nodiscard]] SharedRecordPointer create_shared_record(RecordKey key, ByteView data);
+
+/// An edge's copy of one account's records.
 class RecordSet {
  public:
-  /// Without data, it removes the record.
-  void store_record(RecordKey key, std::optional<ByteView> data) {
-    const auto index = std::ranges::lower_bound(records_, key, {}, &SceneRecord::key) - records_.begin();
-    if (index < std::ssize(records_) && records_[index].key == key) {
-      hash_ -= hash_record(key, hash_bytes(records_[index].data));
-      records_.erase(records_.begin() + index);
-      buffers_.erase(buffers_.begin() + index);
-      record_digests_.erase(record_digests_.begin() + index);
-    }
-    if (data) {
-      const Bytes& buffer =
-          **buffers_.insert(buffers_.begin() + index, std::make_shared<Bytes>(data->begin(), data->end()));
-      records_.insert(records_.begin() + index, {key, buffer});
-      hash_ += hash_record(key, hash_bytes(buffer));
-      record_digests_.insert(record_digests_.begin() + index, compute_digest({&key, 1}, buffer));
-    }
-    digest_ = records_.empty() ? 0 : std::max<std::uint64_t>(1, compute_digest(record_digests_));
-  }
+  /// The keys of shared_records ascend.
+  explicit RecordSet(std::vector<SharedRecordPointer> shared_records);
+
+  [[nodiscard]] const std::vector<SharedRecordPointer>& get_shared_records() const { return shared_records_; }
+  /// Returns null if there is none.
+  [[nodiscard]] SharedRecordPointer find_shared_record(RecordKey key) const;
+  /// Returns whether every record has its data by now.
+  [[nodiscard]] bool has_all_data() const;
+  /// Returns has_all_data() as it was at the construction. The functions below require it.
+  [[nodiscard]] bool is_complete() const { return records_.size() == shared_records_.size(); }
 
   /// In ascending key order.
   [[nodiscard]] std::span<const SceneRecord> get_records() const { return records_; }
@@ -38,17 +52,8 @@ class RecordSet {
   [[nodiscard]] std::uint64_t get_digest() const { return digest_; }
 
  private:
-  [[nodiscard]] static std::uint64_t compute_digest(std::span<const std::uint64_t> words, ByteView bytes = {}) {
-    const SecretKey digest =
-        compute_sha256({{reinterpret_cast<const std::uint8_t*>(words.data()), words.size_bytes()}, bytes});
-    std::uint64_t prefix = 0;
-    std::memcpy(&prefix, digest.data(), sizeof prefix);
-    return prefix;
-  }
-
+  std::vector<SharedRecordPointer> shared_records_;
   std::vector<SceneRecord> records_;
-  std::vector<std::shared_ptr<const Bytes>> buffers_;
-  std::vector<std::uint64_t> record_digests_;
   std::uint64_t hash_ = 0;
   std::uint64_t digest_ = 0;
 };

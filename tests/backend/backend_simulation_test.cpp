@@ -193,6 +193,56 @@ TEST_P(BackendSimulation, backend_follows_a_cold_copy_with_and_without_recover) 
 
 INSTANTIATE_TEST_SUITE_P(Seeds, BackendSimulation, testing::Range<std::uint64_t>(1, 5));
 
+/// A join fills its account, and the renderers count the frames that lack a record.
+class FullAccountGame final : public AuditedGame {
+ public:
+  using AuditedGame::AuditedGame;
+
+  Entity open_session(World& world, api::SessionId session_id, ByteView join_payload) const override {
+    for (RecordKey key = 0; key < account_record_count_max; ++key) {
+      world.put_record(world.get_account(session_id), key, Bytes(record_size_max, static_cast<std::uint8_t>(key)));
+    }
+    return AuditedGame::open_session(world, session_id, join_payload);
+  }
+  [[nodiscard]] std::unique_ptr<Renderer> create_renderer(const RendererSettings& settings) const override {
+    return std::make_unique<CountingRenderer>(AuditedGame::create_renderer(settings), incomplete_frame_count);
+  }
+
+  mutable std::size_t incomplete_frame_count = 0;
+
+ private:
+  class CountingRenderer final : public Renderer {
+   public:
+    CountingRenderer(std::unique_ptr<Renderer> renderer, std::size_t& count)
+        : renderer_(std::move(renderer)), count_(count) {}
+
+    void advance(const Scene& scene) override { renderer_->advance(scene); }
+    void render(const Scene& scene, MutableByteView frame) override {
+      count_ += scene.records.size() == account_record_count_max ? 0 : 1;
+      renderer_->render(scene, frame);
+    }
+
+   private:
+    std::unique_ptr<Renderer> renderer_;
+    std::size_t& count_;
+  };
+};
+
+TEST(FullAccounts, every_frame_has_all_records_through_joins_handovers_and_failovers) {
+  const FullAccountGame game(get_tiny_game());
+  SimulatedCluster cluster(create_scenario(1), game, {.has_accounts = true});
+  for (const auto& node : cluster.get_logic_nodes()) {
+    cluster.advance_time(4s);
+    node->crash();
+    cluster.advance_time(2s);
+    node->start();
+  }
+  cluster.advance_time(31s - cluster.get_time());
+  EXPECT_EQ(game.incomplete_frame_count, 0U);
+  EXPECT_EQ(std::ranges::count(cluster.get_attempts("p1"), AttemptOutcome::completed, &HandoverRecord::outcome), 2);
+  EXPECT_TRUE(have_promises_held(cluster.evaluate_run()));
+}
+
 TEST(BackendChecker, finds_each_defect_of_a_backend) {
   for (const auto& [defect, text] : {std::pair{BackendDefect::ignores_rollback, "does not follow"},
                                      {BackendDefect::loses_page, "does not follow"},

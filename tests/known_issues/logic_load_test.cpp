@@ -348,32 +348,6 @@ TEST_F(LogicLoad, backup_of_a_small_world_takes_under_2_s) {
   EXPECT_LT(backup_time, 2s);
 }
 
-TEST_F(LogicLoad, recoveries_of_full_accounts_leave_the_feed_running) {
-  constexpr std::uint32_t session_count = 100;
-  constexpr BootId crashed_edge_id = 1;
-  rules.join_callback = [](World& world, SessionId id) {
-    for (RecordKey key = 0; key < account_record_count_max; ++key) {
-      world.put_record(id, key, Bytes(id <= session_count ? 64 : record_size_max));
-    }
-  };
-  join_sessions(1, 2 * session_count, crashed_edge_id);
-  run_for(1s);
-  for (const auto& node : nodes) {
-    node->downlink.time_per_byte = 40ns;  // 200 Mbit/s
-  }
-  const auto recover_sessions = [&](std::uint32_t first_id) {
-    for (std::uint32_t id = first_id; id < first_id + session_count; ++id) {
-      client.submit_command(AttachCommand{.session_id = id, .epoch = 2, .source_epoch = 1, .boot_id = boot_id});
-    }
-    const Duration gap = measure_feed_gap(6s);
-    EXPECT_NE(version->find_session(first_id + session_count - 1), nullptr);
-    return gap;
-  };
-  ASSERT_LT(recover_sessions(1), 100ms);
-  const Duration gap = recover_sessions(session_count + 1);
-  EXPECT_KNOWN_FAILURE(EXPECT_LT(gap, feed_gap_max));
-}
-
 TEST(FullOutbox, inputs_that_emit_events_are_applied_in_parallel) {
   struct ThreadSafeGame final : CallbackGame {
     [[nodiscard]] bool is_thread_safe() const override { return true; }

@@ -14,10 +14,8 @@ class RendererSlotTest : public testing::Test {
   }
 
   static SessionView create_session(RecordKey key, std::uint32_t value) {
-    RecordSet records;
-    records.store_record(key, encode_message(value));
     SessionView session;
-    session.records = std::make_shared<RecordSet>(std::move(records));
+    session.records = std::make_shared<RecordSet>(std::vector{create_shared_record(key, encode_message(value))});
     return session;
   }
 

@@ -30,6 +30,7 @@ void FeedClient::handle_disconnect(TimePoint now, ConnectionId connection_id) {
     selector_.handle_failure(now, connection_id, FeedChangeReason::disconnected);
     connections_[connection_id].reset();
     cluster_choice_.handle_disconnect(connection_id);
+    record_fetcher_.handle_disconnect(connection_id);
   }
 }
 
@@ -58,6 +59,8 @@ void FeedClient::handle_message(TimePoint now, ConnectionId connection_id, ByteV
     }
   } else if (const auto* update = std::get_if<FeedUpdate>(&*response)) {
     handle_update(now, connection_id, *update);
+  } else if (const auto* reply = std::get_if<RecordReply>(&*response)) {
+    record_fetcher_.handle_reply(now, connection_id, *connection, *reply);
   } else {
     handle_pong(now, connection_id, std::get<FeedPong>(*response));
   }
@@ -90,7 +93,7 @@ void FeedClient::handle_update(TimePoint now, ConnectionId connection_id, const 
     // The subscription began before the edge followed a successor.
     return;
   }
-  if (!connections_[connection_id]->handle_update(now, update, empty_world_)) {
+  if (!connections_[connection_id]->handle_update(now, update, empty_world_, published_version_.get())) {
     ++statistics_.malformed_message_count;
     selector_.handle_failure(now, connection_id, FeedChangeReason::malformed_update);
     return;
@@ -152,6 +155,8 @@ void FeedClient::publish_state(FeedState state) {
     return;
   }
   published_tick_ = state.version->get_tick();
+  published_version_ = state.version;
+  record_fetcher_.set_version(state.version);
   output_.versions.push_back(std::move(state.version));
   if (state.sites != published_sites_ && (!published_sites_ || *state.sites != *published_sites_)) {
     output_.sites = state.sites;
@@ -215,8 +220,14 @@ void FeedClient::send_requests(TimePoint now) {
   for (ConnectionId id = 0; id < connections_.size(); ++id) {
     const ByteView probe_commands = probe_target_id == id ? ByteView(probe) : ByteView{};
     const ByteView commands = command_target_id == id ? ByteView(batch) : probe_commands;
+    if (!connections_[id]) {
+      continue;
+    }
+    std::vector<RecordRequest> record_requests = record_fetcher_.take_requests(now, id, *connections_[id]);
     if (auto request =
-            connections_[id] ? connections_[id]->take_request(now, ping_interval, !commands.empty()) : std::nullopt) {
+            connections_[id]->take_request(now, ping_interval, !commands.empty() || !record_requests.empty())) {
+      request->can_fetch_records = true;
+      request->record_requests = std::move(record_requests);
       request->view_range_cm = view_range_cm_;
       request->visible_entity_count_max = visible_entity_count_max_;
       if (request->subscription_id != 0 && connections_[id]->get_delivered_tick() == 0) {

@@ -6,6 +6,7 @@
 #include "edge/replica/command_batcher.h"
 #include "edge/replica/command_router.h"
 #include "edge/replica/feed_node_selector.h"
+#include "edge/replica/record_fetcher.h"
 #include "edge/replica/renewal_queue.h"
 #include "edge/replica/spare_feed_nodes.h"
 #include "protocol/environment.h"
@@ -110,8 +111,10 @@ class FeedClient {
   std::optional<RegisterSiteCommand> registration_;
   RenewalQueue renewals_;
   CommandBatcher commands_;
+  RecordFetcher record_fetcher_{connections_.size()};
 
   Tick published_tick_ = 0;
+  WorldVersionPointer published_version_;
   /// The highest tick of any update, its position and its cluster.
   std::tuple<Tick, TaggedPosition, std::uint64_t> newest_update_;
   /// The cluster of each connection's last snapshot.

@@ -45,7 +45,8 @@ bool FeedConnection::handle_pong(TimePoint now, const FeedPong& pong) {
   return true;
 }
 
-bool FeedConnection::handle_update(TimePoint now, const FeedUpdate& update, const WorldVersion& empty_world) {
+bool FeedConnection::handle_update(TimePoint now, const FeedUpdate& update, const WorldVersion& empty_world,
+                                   const WorldVersion* published_version) {
   if (!is_valid_reading(update.clock) || update.tick > tick_max) {
     return false;
   }
@@ -54,7 +55,7 @@ bool FeedConnection::handle_update(TimePoint now, const FeedUpdate& update, cons
     return true;
   }
   const WorldVersion* base = update.is_snapshot ? &empty_world : state_.version.get();
-  state_.version = base != nullptr ? base->apply_update(update) : nullptr;
+  state_.version = base != nullptr ? base->apply_update(update, published_version) : nullptr;
   if (!state_.version) {
     return false;
   }

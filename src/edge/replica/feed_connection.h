@@ -40,7 +40,9 @@ class FeedConnection {
   /// Counts an update, valid or not, for the next acknowledgement.
   void count_update() { ++received_update_count_; }
   /// Returns false if update is malformed; the subscription is then unusable. Ignores an ended subscription's updates.
-  [[nodiscard]] bool handle_update(TimePoint now, const FeedUpdate& update, const WorldVersion& empty_world);
+  /// published_version, which may be null, supplies omitted records.
+  [[nodiscard]] bool handle_update(TimePoint now, const FeedUpdate& update, const WorldVersion& empty_world,
+                                   const WorldVersion* published_version);
   /// Returns the connection's fields of the request that is due, if any.
   [[nodiscard]] std::optional<FeedRequest> take_request(TimePoint now, Duration ping_interval, bool has_commands);
 

@@ -11,6 +11,20 @@ namespace {
 /// A query reads at least about this many positions for each entity that it returns.
 constexpr std::size_t preloaded_positions_per_entity = 4;
 
+/// Replaces each of records that lacks its data by the equal one of source, whose data is present or may be on its way.
+/// Returns true if it has replaced any.
+bool share_records(std::vector<SharedRecordPointer>& records, const RecordSet& source) {
+  bool has_replaced = false;
+  for (SharedRecordPointer& record : records) {
+    SharedRecordPointer other = record->data ? nullptr : source.find_shared_record(record->key);
+    if (other && other != record && other->digest == record->digest && other->size == record->size) {
+      record = std::move(other);
+      has_replaced = true;
+    }
+  }
+  return has_replaced;
+}
+
 }  // namespace
 
 WorldVersion::WorldVersion(const GameProfile& profile, bool should_corrupt_entities)
@@ -19,7 +33,7 @@ WorldVersion::WorldVersion(const GameProfile& profile, bool should_corrupt_entit
       corruption_mask_(should_corrupt_entities ? 1 : 0),
       content_versions_{profile.content_version_min, profile.content_version_max} {}
 
-WorldVersionPointer WorldVersion::apply_update(const FeedUpdate& update) const {
+WorldVersionPointer WorldVersion::apply_update(const FeedUpdate& update, const WorldVersion* other_version) const {
   if (update.tick <= update.previous_tick || (!update.is_snapshot && update.previous_tick != tick_)) {
     return nullptr;
   }
@@ -42,7 +56,11 @@ WorldVersionPointer WorldVersion::apply_update(const FeedUpdate& update) const {
   for (const SessionSnapshot& snapshot : update.sessions) {
     is_consistent = is_consistent && next->apply_session_snapshot(snapshot);
   }
+  for (const OmittedRecords& omitted : update.omitted_records) {
+    is_consistent = is_consistent && next->apply_omitted_records(omitted);
+  }
   is_consistent = is_consistent && next->apply_record_changes(update.record_changes);
+  next->complete_records(std::array{this, other_version});
   return is_consistent && are_cells_valid && are_inputs_valid ? next : nullptr;
 }
 
@@ -102,6 +120,23 @@ bool WorldVersion::apply_session_snapshot(const SessionSnapshot& snapshot) {
   return true;
 }
 
+bool WorldVersion::apply_omitted_records(const OmittedRecords& omitted) {
+  const auto [index, is_found] = search_id(session_ids_, omitted.session_id);
+  if (!is_found || omitted.records.size() > account_record_count_max) {
+    return false;
+  }
+  std::vector<SharedRecordPointer> records;
+  for (const auto [key, digest, size] : omitted.records) {
+    if (size > record_size_max || (!records.empty() && key <= records.back()->key)) {
+      return false;
+    }
+    records.push_back(std::make_shared<SharedRecord>(SharedRecord{key, digest, size}));
+  }
+  sessions_[index].records = std::make_shared<RecordSet>(std::move(records));
+  incomplete_session_ids_.push_back(omitted.session_id);
+  return true;
+}
+
 bool WorldVersion::apply_record_changes(std::span<const RecordChange> changes) {
   for (auto change = changes.begin(); change != changes.end();) {
     const SessionId session_id = change->session_id;
@@ -109,19 +144,54 @@ bool WorldVersion::apply_record_changes(std::span<const RecordChange> changes) {
     if (!is_found) {
       return false;
     }
-    RecordSet records = sessions_[index].records ? *sessions_[index].records : RecordSet();
+    RecordSetPointer& record_set = sessions_[index].records;
+    auto records = record_set ? record_set->get_shared_records() : std::vector<SharedRecordPointer>();
     for (; change != changes.end() && change->session_id == session_id; ++change) {
       if (change->data && change->data->size() > record_size_max) {
         return false;
       }
-      records.store_record(change->key, change->data);
+      auto position = std::ranges::lower_bound(records, change->key, {}, &SharedRecord::key);
+      if (position != records.end() && (*position)->key == change->key) {
+        position = records.erase(position);
+      }
+      if (change->data) {
+        records.insert(position, create_shared_record(change->key, *change->data));
+      }
     }
-    if (records.get_records().size() > account_record_count_max) {
+    if (records.size() > account_record_count_max) {
       return false;
     }
-    sessions_[index].records = std::make_shared<RecordSet>(std::move(records));
+    record_set = std::make_shared<RecordSet>(std::move(records));
   }
   return true;
+}
+
+void WorldVersion::complete_records(std::span<const WorldVersion* const> sources) {
+  std::vector<SessionId> session_ids = std::exchange(incomplete_session_ids_, {});
+  std::ranges::sort(session_ids);
+  session_ids.erase(std::unique(session_ids.begin(), session_ids.end()), session_ids.end());
+  for (const SessionId session_id : session_ids) {
+    const auto [index, is_found] = search_id(session_ids_, session_id);
+    if (!is_found || sessions_[index].has_all_records()) {
+      continue;
+    }
+    SessionView& session = sessions_[index];
+    for (const WorldVersion* source : sources) {
+      const SessionView* known = source != nullptr ? source->find_session(session_id) : nullptr;
+      if (known == nullptr || known->account_id != session.account_id || !known->records ||
+          known->records == session.records) {
+        continue;
+      }
+      if (auto records = session.records->get_shared_records(); share_records(records, *known->records)) {
+        session.records = std::make_shared<RecordSet>(std::move(records));
+      }
+    }
+    if (!session.records->has_all_data()) {
+      incomplete_session_ids_.push_back(session_id);
+    } else if (!session.has_all_records()) {
+      session.records = std::make_shared<RecordSet>(session.records->get_shared_records());
+    }
+  }
 }
 
 std::vector<std::pair<SessionId, StreamEpoch>> WorldVersion::list_instances() const {

@@ -26,7 +26,9 @@ struct SessionView : InputProgress {
   [[nodiscard]] bool has_instance(IncarnationId incarnation, StreamEpoch epoch) const {
     return incarnation == incarnation_id && std::ranges::count(epochs, epoch) > 0;
   }
-  /// Sets the fields of scene that belong to the account.
+  /// Returns false while the edge is fetching records, without which the session has no scene.
+  [[nodiscard]] bool has_all_records() const { return !records || records->is_complete(); }
+  /// Sets the fields of scene that belong to the account. Requires has_all_records().
   void add_account(Scene& scene) const {
     scene.account_id = account_id;
     scene.records = records ? records->get_records() : std::span<const SceneRecord>();
@@ -51,8 +53,10 @@ class WorldVersion {
   /// every entity, other than an avatar, that this version and its successors receive.
   explicit WorldVersion(const GameProfile& profile, bool should_corrupt_entities = false);
 
-  /// Returns the next version, or null if update is malformed or inconsistent with this one.
-  [[nodiscard]] WorldVersionPointer apply_update(const FeedUpdate& update) const;
+  /// Returns the next version, or null if update is malformed or inconsistent with this one. The omitted records come
+  /// from this version or from other_version, such as another subscription's, if either has them.
+  [[nodiscard]] WorldVersionPointer apply_update(const FeedUpdate& update,
+                                                 const WorldVersion* other_version = nullptr) const;
 
   [[nodiscard]] Tick get_tick() const { return tick_; }
   /// Returns the tick of the preceding log entry. The ticks between the two are committed and empty.
@@ -69,6 +73,8 @@ class WorldVersion {
     const auto [index, is_found] = search_id(session_ids_, session_id);
     return is_found ? &sessions_[index] : nullptr;
   }
+  /// Returns the sessions without SessionView::has_all_records(), in ascending order.
+  [[nodiscard]] std::span<const SessionId> get_incomplete_session_ids() const { return incomplete_session_ids_; }
   /// Returns every live instance on this edge, in ascending order.
   [[nodiscard]] std::vector<std::pair<SessionId, StreamEpoch>> list_instances() const;
   [[nodiscard]] std::size_t get_cell_count() const { return cells_.size(); }
@@ -94,7 +100,10 @@ class WorldVersion {
   [[nodiscard]] bool apply_cell_change(const CellChange& change);
   void apply_input(const FeedInput& input);
   [[nodiscard]] bool apply_session_snapshot(const SessionSnapshot& snapshot);
+  [[nodiscard]] bool apply_omitted_records(const OmittedRecords& omitted);
   [[nodiscard]] bool apply_record_changes(std::span<const RecordChange> changes);
+  /// Adds the records that have been fetched, or that sources have, to the incomplete sessions. A source may be null.
+  void complete_records(std::span<const WorldVersion* const> sources);
 
   Grid grid_;
   std::uint32_t visible_entity_count_max_;
@@ -109,6 +118,7 @@ class WorldVersion {
   /// Ascending, and parallel to sessions_.
   std::vector<EntityId> session_ids_;
   std::vector<SessionView> sessions_;
+  std::vector<SessionId> incomplete_session_ids_;
 };
 
 }  // namespace twinrender

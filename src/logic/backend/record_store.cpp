@@ -1,5 +1,6 @@
 #include "logic/backend/record_store.h"
 
+#include "world/record_set.h"
 #include "world/state_hash.h"
 
 namespace twinrender {
@@ -46,7 +47,9 @@ void RecordStore::store_record(RecordId id, std::optional<Bytes> data) {
     position = records.erase(position);
   }
   if (data) {
-    update_totals(id.owner_id, *records.insert(position, {id.key, std::make_shared<const Bytes>(std::move(*data))}), 1);
+    const std::uint64_t digest = id.owner_id != 0 ? compute_record_digest(id.key, *data) : 0;
+    position = records.insert(position, {id.key, std::make_shared<const Bytes>(std::move(*data)), digest, tick_});
+    update_totals(id.owner_id, *position, 1);
   } else if (records.empty()) {
     groups.erase(get_group_id(id));
   }
@@ -78,14 +81,15 @@ void RecordStore::start_snapshot() {
 bool RecordStore::load_part(WireReader& reader) {
   const auto load_groups = [&](SnapshotTable<RecordGroup>& groups, bool is_owned) {
     return groups.load_part(reader, [&](RecordGroup group) {
-      const std::vector<StoredRecord>& records = group.records;
+      std::vector<StoredRecord>& records = group.records;
       check_invariant(
           groups.find(group.id) == nullptr && records.size() <= account_record_count_max &&
               std::ranges::adjacent_find(records, std::greater_equal{}, &StoredRecord::key) == records.end(),
           "the snapshot's records of id={} are repeated, unordered or too many", group.id);
-      for (const StoredRecord& record : records) {
+      for (StoredRecord& record : records) {
         check_invariant(record.data->size() <= record_size_max, "the snapshot has a record of size={}",
                         record.data->size());
+        record.digest = is_owned ? compute_record_digest(record.key, *record.data) : 0;
         update_totals(is_owned ? group.id : 0, record, 1);
       }
       groups.insert(std::move(group));

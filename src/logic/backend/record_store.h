@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "logic/state/snapshot_table.h"
+#include "protocol/identifiers.h"
 #include "twinrender/entity.h"
 
 namespace twinrender {
@@ -11,6 +12,9 @@ struct StoredRecord {
   RecordKey key = 0;
   /// Never null. A snapshot in progress shares it.
   std::shared_ptr<const Bytes> data;
+  /// These two serve the feed, and are not saved. digest is compute_record_digest() of a record with an owner.
+  std::uint64_t digest = 0;
+  Tick change_tick = 0;  ///< 0 for a record from a snapshot.
 
   template <typename Self>
   static void visit_fields(Self& self, auto& visit) {
@@ -44,7 +48,10 @@ class RecordStore {
 
   /// Returns the owned records that have changed since begin_tick(), with repeats.
   [[nodiscard]] std::span<const RecordId> get_changes() const { return changes_; }
-  void begin_tick() { changes_.clear(); }
+  void begin_tick(Tick tick) {
+    tick_ = tick;
+    changes_.clear();
+  }
 
   /// It is 0 without records, and does not depend on the order of the changes.
   [[nodiscard]] std::uint64_t get_hash(FormatVersion format_version) const {
@@ -79,6 +86,7 @@ class RecordStore {
   SnapshotTable<RecordGroup> owned_groups_;    ///< By account.
   SnapshotTable<RecordGroup> unowned_groups_;  ///< By key.
   std::vector<RecordId> changes_;
+  Tick tick_ = 0;
   std::uint64_t last_version_ = 1;
   std::uint64_t hash_ = 0;
   /// Both hashes are always current, so that the activation of a format need not visit the records.

@@ -22,7 +22,8 @@ bool FeedServer::handle_request(TimePoint now, ConnectionId connection_id, const
     entry = connections_.emplace(connection_id, Connection{request.boot_id, request.visible_entity_count_max}).first;
   }
   Connection& connection = entry->second;
-  if (request.boot_id != connection.boot_id || request.received_update_count > connection.sent_update_count) {
+  if (request.boot_id != connection.boot_id || request.received_update_count > connection.sent_update_count ||
+      request.record_requests.size() > record_request_count_max) {
     return false;
   }
   connection.window.retain_newest_updates(connection.sent_update_count - request.received_update_count +
@@ -30,6 +31,7 @@ bool FeedServer::handle_request(TimePoint now, ConnectionId connection_id, const
   if (request.site_position && is_valid_position(*request.site_position)) {
     connection.site_position = request.site_position;
   }
+  connection.seen_tick = request.can_fetch_records ? std::optional(request.seen_tick) : std::nullopt;
   const bool is_accepted = is_edge_accepted(request);
   if (is_accepted && request.subscription_id != connection.subscription_id) {
     change_subscription(connection, request.subscription_id);
@@ -49,7 +51,28 @@ bool FeedServer::handle_request(TimePoint now, ConnectionId connection_id, const
     sender_.send_message(connection_id, encode_message(FeedResponse(pong)));
   }
   try_start_stream(now, connection_id, connection);
+  if (is_accepted) {
+    for (const RecordRequest& record_request : request.record_requests) {
+      send_records(connection_id, connection.boot_id, record_request);
+    }
+  }
   return true;
+}
+
+void FeedServer::send_records(ConnectionId connection_id, BootId boot_id, const RecordRequest& request) {
+  RecordReply reply{request.id};
+  const Session* session = state_.get_sessions().find(request.session_id);
+  if (session != nullptr && std::ranges::count(session->instances, boot_id, &Instance::boot_id) > 0) {
+    const BackendState& backend = state_.get_backend();
+    for (const StoredRecord& record : backend.records.list_records(backend.logins.get_account(session->id))) {
+      if (std::ranges::find(request.keys, record.key) != request.keys.end()) {
+        reply.records.push_back({session->id, record.key, *record.data});
+      }
+    }
+  }
+  Bytes message = encode_message(FeedResponse(std::move(reply)));
+  statistics_.byte_count += message.size();
+  sender_.send_message(connection_id, std::move(message));
 }
 
 bool FeedServer::is_edge_accepted(const FeedRequest& request) const {
@@ -154,9 +177,10 @@ void FeedServer::try_start_stream(TimePoint now, ConnectionId connection_id, Con
   const Duration snapshot_interval = tick_period / static_cast<int>(get_snapshots_per_tick_max(connections_.size()));
   if (snapshot_allowance_.get_balance(now) >= snapshot_interval) {
     connection.is_streaming = true;
-    auto [snapshot, entity_count] = builder_.add_edge({connection_id, connection.subscription_id, connection.boot_id,
-                                                       connection.visible_entity_count_max, connection.site_position},
-                                                      clock_.read(now));
+    auto [snapshot, entity_count] =
+        builder_.add_edge({connection_id, connection.subscription_id, connection.boot_id,
+                           connection.visible_entity_count_max, connection.site_position, connection.seen_tick},
+                          clock_.read(now));
     const Duration entity_interval =
         Duration(tick_period) * static_cast<std::int64_t>(entity_count) / subscribed_entities_per_tick_max;
     const Duration size_interval = Duration(tick_period) * std::ssize(snapshot) / snapshot_bytes_per_tick_max;

@@ -79,6 +79,7 @@ class FeedServer {
     BootId boot_id = 0;
     std::uint32_t visible_entity_count_max = 0;
     std::optional<GeoPosition> site_position;
+    std::optional<Tick> seen_tick;  ///< See UpdateBuilder::add_edge().
     SubscriptionId subscription_id = 0;
     /// The edge has subscribed again on a newer connection, so subscription_id is not served.
     bool is_superseded = false;
@@ -89,6 +90,7 @@ class FeedServer {
     std::deque<HeldUpdate> held_updates;  ///< They count in window, which bounds them.
   };
 
+  void send_records(ConnectionId connection_id, BootId boot_id, const RecordRequest& request);
   void change_subscription(Connection& connection, SubscriptionId subscription_id);
   void try_start_stream(TimePoint now, ConnectionId connection_id, Connection& connection);
   void stop_stream(Connection& connection);

@@ -2,6 +2,8 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <map>
+
 #include "logic/feed/interest_map.h"
 #include "logic/feed/site_neighborhood.h"
 #include "logic/state/logic_state.h"
@@ -14,10 +16,10 @@ class UpdateBuilder {
   explicit UpdateBuilder(const LogicState& state);
 
   /// Starts the edge's interest, and makes its next update a snapshot. Requires that it is not subscribed.
-  /// The other parameters are those of FeedRequest.
+  /// The other parameters are those of FeedRequest. seen_tick is absent unless can_fetch_records.
   /// Returns the number of entities that it has loaded or encoded, to which its time is proportional.
   std::size_t add_edge(BootId boot_id, std::uint32_t visible_entity_count_max,
-                       std::optional<GeoPosition> site_position = {});
+                       std::optional<GeoPosition> site_position = {}, std::optional<Tick> seen_tick = {});
   void remove_edge(BootId boot_id);
   /// Adds members to the next update of every subscribed edge, and to every later snapshot.
   void set_members(std::vector<FeedNode> members);
@@ -42,16 +44,18 @@ class UpdateBuilder {
   struct Edge : CellViewer {
     SiteNeighborhood sites;
     Bytes inputs;
-    /// The records that the next update restates. A session without a key gets all of its account's.
-    std::vector<std::pair<SessionId, std::optional<RecordKey>>> changed_records;
+    bool can_fetch_records = false;
+    /// The sessions whose accounts the next update restates, each with the tick as of which the edge probably has it.
+    std::map<SessionId, Tick> restated_accounts;
+    std::vector<std::pair<SessionId, RecordKey>> changed_records;
     FeedUpdate update;
     bool has_complete_update = false;
   };
 
   [[nodiscard]] Edge* find_edge(BootId boot_id);
-  void add_session_snapshot(BootId boot_id, Edge& edge, SessionId session_id);
+  void add_session_snapshot(BootId boot_id, Edge& edge, SessionId session_id, Tick known_tick);
   void add_record_changes();
-  [[nodiscard]] std::vector<RecordChange> take_record_changes(Edge& edge) const;
+  void write_records(Edge& edge, FeedUpdate& update) const;
 
   const LogicState& state_;
   std::vector<FeedNode> members_;

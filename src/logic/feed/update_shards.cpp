@@ -47,8 +47,8 @@ std::pair<Bytes, std::size_t> UpdateShards::add_edge(const Subscription& subscri
   shard_indexes_[subscription.boot_id] = index;
   Shard& shard = shards_[index];
   shard.subscriptions.push_back(subscription);
-  const std::size_t entity_count =
-      shard.builder.add_edge(subscription.boot_id, subscription.visible_entity_count_max, subscription.site_position);
+  const std::size_t entity_count = shard.builder.add_edge(subscription.boot_id, subscription.visible_entity_count_max,
+                                                          subscription.site_position, subscription.seen_tick);
   return {shard.builder.take_update(subscription.boot_id, subscription.subscription_id, clock), entity_count};
 }
 

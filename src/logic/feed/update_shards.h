@@ -20,6 +20,7 @@ class UpdateShards {
     BootId boot_id = 0;
     std::uint32_t visible_entity_count_max = 0;
     std::optional<GeoPosition> site_position;
+    std::optional<Tick> seen_tick;
   };
 
   struct Update {
