@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "support/feed_cluster.h"
+#include "support/logic_script.h"
 #include "world/site_table.h"
 
 namespace twinrender {
@@ -99,6 +100,25 @@ TEST(SiteWithdrawal, survives_a_snapshot) {
   LogicScript copy;
   copy.state.restore_snapshot(script.state.save_snapshot());
   EXPECT_THAT(copy.state.list_advertised_sites(), testing::IsEmpty());
+}
+
+TEST(ContentActivation, content_is_refused_beside_a_restarted_edge_that_lacks_it) {
+  LogicScript script;
+  const auto register_edge = [&](BootId boot_id, ContentVersion version_max) {
+    script.apply_commands({RegisterSiteCommand{.site = {"a"}, .boot_id = boot_id, .content_versions = {1, version_max}},
+                           RegisterSiteCommand{.site = {"b"}, .boot_id = 9, .content_versions = {1, 2}}});
+  };
+  const auto is_refused = [&] { return script.state.get_site_registry().find_content_refusal(2).has_value(); };
+  script.apply_commands(
+      {RegisterSiteCommand{.site = {"first"}, .boot_id = 8, .content_versions = {1, 1}}, RemoveSiteCommand{"first"}});
+  register_edge(1, 2);
+  ASSERT_FALSE(is_refused());
+  register_edge(2, 1);
+  EXPECT_TRUE(is_refused());
+  for (int entry_count = 0; entry_count < 180; ++entry_count) {
+    register_edge(2, 1);
+  }
+  EXPECT_TRUE(is_refused());
 }
 
 }  // namespace

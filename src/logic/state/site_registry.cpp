@@ -38,6 +38,9 @@ bool SiteRegistry::apply_command(const RegisterSiteCommand& command) {
     Record& record = entry->second;
     const bool is_restart = record.lease.owner.site.address == command.site.address;
     if (!is_owner && !record.lease.is_removed && !has_expired(record, is_restart ? restart_lead_entry_count : 0)) {
+      if (is_restart) {
+        record.restarted_content_versions = command.content_versions;
+      }
       return false;
     }
     record = {{command, is_owner && record.lease.is_removed}, entry_number_};
@@ -68,19 +71,22 @@ bool SiteRegistry::apply_command(const RemoveSiteCommand& command) {
 }
 
 void SiteRegistry::apply_command(const ActivateContentCommand& command) {
-  if (!find_content_refusal(command.version)) {
+  if (!find_content_refusal(command.version, /*includes_restarted_edges=*/false)) {
     content_version_ = command.version;
   }
 }
 
-std::optional<std::string> SiteRegistry::find_content_refusal(ContentVersion version) const {
+std::optional<std::string> SiteRegistry::find_content_refusal(ContentVersion version,
+                                                              bool includes_restarted_edges) const {
   bool is_available = false;
   std::vector<std::string_view> lacking_ids;
   for (const auto& [site_id, record] : records_) {
     if (has_expired(record) || record.lease.is_removed) {
       continue;
     }
-    const ContentVersions& versions = record.lease.owner.content_versions;
+    const ContentVersions& owner_versions = record.lease.owner.content_versions;
+    const ContentVersions versions =
+        includes_restarted_edges ? record.restarted_content_versions.value_or(owner_versions) : owner_versions;
     if (versions.contains(version)) {
       is_available = true;
     } else if (versions.contains(content_version_)) {

@@ -31,8 +31,10 @@ class SiteRegistry {
 
   /// A cluster starts with the newest version of the first edge that registers. Returns 0 before that.
   [[nodiscard]] ContentVersion get_content_version() const { return content_version_; }
-  /// Returns a reason unless some live edge has version, and so does each that can render the active one.
-  [[nodiscard]] std::optional<std::string> find_content_refusal(ContentVersion version) const;
+  /// Returns a reason unless some live edge has version, and so does each that can render the active one. A restarted
+  /// edge serves before it has the lease. No snapshot lists those, so the log's own check must omit them.
+  [[nodiscard]] std::optional<std::string> find_content_refusal(ContentVersion version,
+                                                                bool includes_restarted_edges = true) const;
 
   /// Returns the ids that are no longer advertised from this entry on. Their next registration ends that.
   [[nodiscard]] std::vector<std::string> withdraw_silent_sites();
@@ -57,6 +59,8 @@ class SiteRegistry {
     SiteLease lease;
     std::uint64_t renewal_entry_number = 0;
     bool is_withdrawn = false;
+    /// Those of the last edge that has been refused the lease at the owner's address. It is not stored.
+    std::optional<ContentVersions> restarted_content_versions;
 
     static void visit_fields(auto& self, auto& visit) {
       visit(self.renewal_entry_number, self.lease, self.is_withdrawn);
