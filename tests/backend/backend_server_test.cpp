@@ -262,6 +262,37 @@ TEST(BackendServerInFormat8, submits_no_batch_that_conflicts_in_part) {
   EXPECT_EQ(submit_batch({"a", 2, {{2}, {3}}}), BackendError::none);
 }
 
+TEST(WorldFromBeforeFormat8, relates_the_cursors_of_its_own_cluster_only) {
+  const auto read_page = [](LogicScript& script, const std::optional<EventCursor>& cursor) {
+    BackendServer server(script.state, 1);
+    std::optional<EventPage> page;
+    server.add_request({}, EventRequest{{cursor}, [&](EventPage reply) { page = std::move(reply); }});
+    for (int round = 0; round < 10 && !page; ++round) {
+      std::vector<Command> commands;
+      std::ignore = visit_records<Command>(server.serve_requests({}, true, script.state.get_tick(), 0),
+                                           [&](const Command& command, ByteView) { commands.push_back(command); });
+      server.add_results(script.apply_commands(commands));
+    }
+    return page.value();
+  };
+  // Cluster 5 is upgraded, cluster 6 recovers its cold copy, and cluster 7 is unrelated.
+  std::array<LogicScript, 3> histories;
+  for (std::uint64_t cluster_id = 5; LogicScript & history : histories) {
+    history.state.set_cluster_id(cluster_id);
+    history.state.apply_entry({.version = 7, .tick = 1, .clock_epoch = 1});
+    if (cluster_id == 6) {
+      history.state.apply_recovery(5);
+    }
+    history.state.apply_entry({.version = 8, .tick = 2, .clock_epoch = cluster_id++});
+  }
+  EventCursor cursor = parse_cursor(format_cursor(read_page(histories[0], {}).cursor)).value();
+  cursor.sequence = 10;
+  const EventPage page = read_page(histories[1], cursor);
+  EXPECT_EQ(page.error, BackendError::none);
+  EXPECT_EQ(page.rolled_back_count, 10);
+  EXPECT_EQ(read_page(histories[2], cursor).error, BackendError::unknown_cursor);
+}
+
 TEST_F(BackendServerTest, diverged_node_reveals_neither_a_result_nor_an_event) {
   restart_node(0, diverging_game);
   run_for(3s);

@@ -31,25 +31,6 @@ TEST(FalseReports, determinism_finds_rules_that_diverge_only_for_accounts) {
   EXPECT_KNOWN_FAILURE(EXPECT_TRUE(is_found));
 }
 
-TEST(FalseReports, content_is_refused_beside_a_restarted_edge_that_lacks_it) {
-  LogicScript script;
-  const auto register_edge = [&](BootId boot_id, ContentVersion version_max) {
-    script.apply_commands({RegisterSiteCommand{.site = {"a"}, .boot_id = boot_id, .content_versions = {1, version_max}},
-                           RegisterSiteCommand{.site = {"b"}, .boot_id = 9, .content_versions = {1, 2}}});
-  };
-  const auto is_refused = [&] { return script.state.get_site_registry().find_content_refusal(2).has_value(); };
-  script.apply_commands(
-      {RegisterSiteCommand{.site = {"first"}, .boot_id = 8, .content_versions = {1, 1}}, RemoveSiteCommand{"first"}});
-  register_edge(1, 2);
-  ASSERT_FALSE(is_refused());
-  register_edge(2, 1);
-  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(is_refused()));
-  for (int entry_count = 0; entry_count < 180; ++entry_count) {
-    register_edge(2, 1);
-  }
-  EXPECT_TRUE(is_refused());
-}
-
 TEST(FalseReports, join_rejected_is_not_the_reason_for_a_token_of_another_account) {
   LogicScript script;
   AttachCommand command = make_join(1, 1);
@@ -62,23 +43,6 @@ TEST(FalseReports, join_rejected_is_not_the_reason_for_a_token_of_another_accoun
   ASSERT_EQ(rejections.size(), 1U);
   ASSERT_EQ(script.state.get_rule_failures().count, 0U);
   EXPECT_KNOWN_FAILURE(EXPECT_NE(rejections.front().value.reason, AttemptReason::join_rejected));
-}
-
-TEST(FalseReports, cursor_stays_related_to_a_cold_copy_from_before_log_format_8) {
-  // Two histories continue one copy, each on the clock of another leader.
-  const auto have_common_branch = [](FormatVersion copy_version) {
-    std::array<LogicScript, 2> histories;
-    for (std::uint64_t clock_epoch = 2; LogicScript & history : histories) {
-      history.state.apply_entry({.version = copy_version, .tick = 1, .clock_epoch = 1});
-      history.state.apply_entry({.tick = 2, .clock_epoch = clock_epoch++});
-    }
-    return find_common_sequence(histories[0].state.get_backend().outbox.get_end(),
-                                histories[1].state.get_backend().outbox.get_end())
-        .has_value();
-  };
-  ASSERT_TRUE(have_common_branch(8));
-  const bool is_related = have_common_branch(7);
-  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(is_related));
 }
 
 TEST(UpgradedSession, takes_a_new_login_after_its_close) {

@@ -18,6 +18,15 @@ bool has_new_commands(const CommandBatch& batch, const BackendResult& result) {
   return result.error == BackendError::none && batch.first_sequence + batch.payloads.size() > result.next_sequence;
 }
 
+/// Returns the cluster in which the world began, or the earliest one that history still lists.
+std::uint64_t get_origin_id(const HistoryId& history) {
+  std::uint64_t origin_id = history.backup_cluster_id != 0 ? history.backup_cluster_id : history.cluster_id;
+  for (const RestoreRecord& restore : history.earlier_restores) {
+    origin_id = restore.backup_cluster_id != 0 ? restore.backup_cluster_id : origin_id;
+  }
+  return origin_id;
+}
+
 }  // namespace
 
 void BackendServer::add_request(TimePoint now, BackendRequest request) {
@@ -160,7 +169,7 @@ std::optional<EventPage> BackendServer::find_page(TimePoint now, PendingQuery& q
     return std::nullopt;
   }
   const Outbox& outbox = get_outbox();
-  const EventCursor& end = outbox.get_end();
+  const EventCursor end = add_root_branch(outbox.get_end(), get_origin_id(state_.get_history_id()));
   const std::optional<EventCursor>& cursor = query.request.query.cursor;
   const std::optional<std::uint64_t> common_sequence =
       cursor ? find_common_sequence(*cursor, end) : outbox.get_acknowledged_sequence();

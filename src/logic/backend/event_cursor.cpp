@@ -47,6 +47,16 @@ std::optional<std::uint64_t> find_common_sequence(const EventCursor& first, cons
   return sequence;
 }
 
+EventCursor add_root_branch(EventCursor end, std::uint64_t origin_id) {
+  if (origin_id != 0 && !end.branches.empty() && end.branches.size() < branch_count_max) {
+    end.branches.insert(end.branches.begin(), Branch{origin_id});
+    if (std::vector<std::uint32_t>& counts = end.lineage.uncertain_counts; !counts.empty()) {
+      counts.insert(counts.begin(), 0);
+    }
+  }
+  return end;
+}
+
 std::string format_cursor(const EventCursor& cursor) {
   Bytes bytes = encode_message(cursor);
   if (cursor.lineage != EventLineage{}) {

@@ -53,6 +53,11 @@ struct EventCursor {
 /// share no term, the result excludes the uncertain end of that branch, although both may have those events.
 [[nodiscard]] std::optional<std::uint64_t> find_common_sequence(const EventCursor& first, const EventCursor& second);
 
+/// Returns end with a first branch that holds no event and names origin_id, the cluster in which the world began. That
+/// relates two histories which parted before their first branch, as copies of a world from before log format 8 do. It
+/// adds nothing if end may have omitted a branch, or if origin_id is 0.
+[[nodiscard]] EventCursor add_root_branch(EventCursor end, std::uint64_t origin_id);
+
 /// The text is safe in a URL, and has a checksum.
 [[nodiscard]] std::string format_cursor(const EventCursor& cursor);
 [[nodiscard]] std::optional<EventCursor> parse_cursor(std::string_view text);
