@@ -30,6 +30,35 @@ groups:
           summary: "No logic node reports that it leads, and without a leader every picture stops"
           description: "Start the stopped voters. If too many will not return, run twinrender recover."
 
+      - alert: TwinrenderNoEdge
+        expr: absent(twinrender_edge_draining)
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "No edge answers, and without an edge nobody plays"
+          description: "Start the edges. If they run, add them to the scrape job."
+
+      - alert: TwinrenderNoReadyEdge
+        expr: max(twinrender_ready and twinrender_edge_draining) == 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "Nobody can join, since every edge drains or is not ready"
+          description: "`twinrender status` has each edge's state. Run `twinrender drain --cancel`, or start an edge."
+
+      - alert: TwinrenderNoRenderer
+        expr: >-
+          twinrender_condition{code="renderers_loading"} == 1
+          and ignoring (code) rate(twinrender_edge_renderer_failures_total[5m]) > 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} serves nobody, since its renderers fail to start"
+          description: "The events renderer_failed in its log have the cause."
+
       - alert: TwinrenderRejoinGateBlocked
         expr: twinrender_condition{code="awaiting_voters"} == 1
         for: 1m

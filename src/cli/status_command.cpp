@@ -142,7 +142,16 @@ bool is_cluster_healthy(const LogicReplies& logic_nodes, const EdgeReplies& edge
   };
   const auto is_admitting = [](const NodeReply<EdgeStatus>& reply) { return reply.status && reply.status->is_ready(); };
   return std::ranges::all_of(logic_nodes, is_ready) && std::ranges::all_of(edges, is_serving) &&
-         (edges.empty() || std::ranges::any_of(edges, is_admitting));
+         std::ranges::any_of(edges, is_admitting);
+}
+
+std::string describe_full_drain(const EdgeReplies& edges) {
+  const auto is_draining = [](const NodeReply<EdgeStatus>& reply) {
+    return reply.status && reply.status->statistics.is_draining;
+  };
+  return !edges.empty() && std::ranges::all_of(edges, is_draining)
+             ? "Nobody can join these edges, since all of them drain. Run `drain --cancel` for one, or start another."
+             : "";
 }
 
 /// Returns an empty text if leader has enough voters to tolerate a rollback.
@@ -199,7 +208,8 @@ bool print_status(const ClusterConfig& file_config, const std::optional<std::str
                     config.edges, edges);
     }
     print_conditions(logic_nodes, edges);
-    if (const std::string advice = outage.empty() && leader ? describe_voter_shortage(*leader) : outage;
+    const std::string problem = outage.empty() ? describe_full_drain(edges) : outage;
+    if (const std::string advice = problem.empty() && leader ? describe_voter_shortage(*leader) : problem;
         !advice.empty()) {
       // Scripts expect only tables on standard output.
       std::fflush(stdout);
@@ -212,7 +222,8 @@ bool print_status(const ClusterConfig& file_config, const std::optional<std::str
 }  // namespace
 
 void add_status_command(CLI::App& app, CommandContext& context) {
-  CLI::App* status = app.add_subcommand("status", "Show every node. Exits with 1 if one is unreachable or not ready");
+  CLI::App* status = app.add_subcommand(
+      "status", "Show every node. Exits with 1 if one is unreachable or not ready, or no edge admits");
   CLI::Option* is_json = status->add_flag("--json")->description("Print every statistic as JSON");
   const CLI::Option* is_by_site =
       status->add_flag("--by-site")->description("Sum the servers with equal coordinates")->excludes(is_json);

@@ -38,7 +38,9 @@ std::vector<NodeReply<Status>> query_in_parallel(const auto& nodes, const auto& 
         try {
           replies[index].status = query(nodes[index]);
         } catch (const NodeUnavailableError& error) {
-          replies[index] = {.error = error.what(), .failure = QueryFailure::unavailable};
+          replies[index] = {
+              .error = fmt::format("{}. Start the node if it has stopped; its log has the cause", error.what()),
+              .failure = QueryFailure::unavailable};
         } catch (const std::runtime_error& error) {
           replies[index].error = error.what();
         }
@@ -179,8 +181,14 @@ std::string describe_outage(const ClusterConfig& config, const LogicReplies& log
     return reply.status && reply.status->consensus.leader_id != 0;
   };
   const auto has_answered = [](const auto& reply) { return reply.status.has_value(); };
-  if (!edge_replies.empty() && std::ranges::none_of(edge_replies, has_feed) && is_feed_unused(logic_replies)) {
+  const auto lacks_renderers = [](const NodeReply<EdgeStatus>& reply) {
+    return reply.status && have_renderers_failed(reply.status->statistics);
+  };
+  if (std::ranges::none_of(edge_replies, has_feed) && is_feed_unused(logic_replies)) {
     return "Play has stopped: no edge is connected to the logic tier. Start the edges, or check their network.";
+  }
+  if (!edge_replies.empty() && std::ranges::all_of(edge_replies, lacks_renderers)) {
+    return "Play has stopped: no edge can start a renderer. The events renderer_failed in their logs have the cause.";
   }
   // Without any answer, the admin secret or the addresses may be wrong while the city plays.
   if (std::ranges::any_of(logic_replies, knows_leader) || std::ranges::any_of(edge_replies, has_feed) ||

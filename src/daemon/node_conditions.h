@@ -33,6 +33,9 @@ struct ConditionType {
 /// Logs the differences from logged_conditions, and then replaces them.
 void log_condition_changes(NodeConditions conditions, NodeConditions& logged_conditions, EventLog& log);
 
+/// Returns whether the edge has no renderer, because their starts fail.
+[[nodiscard]] bool have_renderers_failed(const EdgeStatistics& statistics);
+
 /// Names the addresses of this edge and of the one that holds its site.
 [[nodiscard]] std::string describe_site_conflict(const EdgeStatus& status);
 /// Returns "2030-01-31T12:00:00Z".

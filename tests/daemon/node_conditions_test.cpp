@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "daemon/cluster_admin.h"
 #include "daemon/node_conditions.h"
 #include "runtime/address_text.h"
 
@@ -63,6 +64,17 @@ TEST(NodeConditions, edge_whose_name_resolves_to_a_local_address_is_not_ready) {
   EXPECT_TRUE(is_ready("localhost:7101", "127.0.0.1:7101"));
   EXPECT_TRUE(is_ready("edge-a:7101", "192.0.2.1:7101"));
   EXPECT_TRUE(is_ready("edge-a:7101", "[2001:db8::1]:7101"));
+}
+
+TEST(Outage, names_the_renderers_if_no_edge_can_start_one) {
+  LogicStatus leader{.id = 1, .statistics = {.subscribed_edge_count = 2}, .members = {Member{.id = 1}}};
+  leader.consensus.leader_id = 1;
+  EdgeStatus loading;
+  loading.statistics.is_awaiting_renderers = true;
+  EdgeStatus failing = loading;
+  failing.statistics.renderer_failure_count = 1;
+  EXPECT_EQ(describe_outage({}, {{leader}}, {{loading}, {failing}}), "");
+  EXPECT_NE(describe_outage({}, {{leader}}, {{failing}, {failing}}).find("start a renderer"), std::string::npos);
 }
 
 }  // namespace

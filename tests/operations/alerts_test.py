@@ -26,16 +26,17 @@ class AlertsTest(ProcessFixture):
         return {f"{metric}{{{labels},{own_labels}}}": value
                 for metric, own_labels, value in [*samples, ("up", "", "1")] if value != "+Inf"}
 
-    def expect_alerts(self, expected: dict[str, list[NodeName]], increments: dict[str, int] | None = None) -> None:
+    def expect_alerts(self, expected: dict[str, list[NodeName]], increments: dict[str, int] | None = None,
+                      values: dict[str, str] | None = None) -> None:
         """Checks the firing alerts, by name and node, when the nodes' current metrics last for SAMPLE_COUNT minutes.
 
-        A series whose name contains a key of increments rises by that value per minute.
+        A series whose name contains a key of increments rises by that value per minute. values replaces series.
         """
         def get_increment(series: str) -> int:
             return sum(value for key, value in (increments or {}).items() if key in series)
 
         scraped = {series: value for name in self.processes if name in (1, 2, 3, *self.site_ids)
-                   for series, value in self.scrape_series(name).items()}
+                   for series, value in self.scrape_series(name).items()} | (values or {})
         test = {
             "interval": "1m",
             "input_series": [{"series": series, "values": f"{value}+{get_increment(series)}x{SAMPLE_COUNT}"}
@@ -58,9 +59,23 @@ class AlertsTest(ProcessFixture):
         self.run_command("drain", "b")
         self.expect_alerts({})
         self.kill_processes("a")
-        self.expect_alerts({"NodeDown": ["a"]})
+        self.expect_alerts({"NodeDown": ["a"], "NoReadyEdge": [""]})
         self.kill_processes(1, "b")
-        self.expect_alerts({"NodeDown": [1, "a", "b"], "NoLeader": [""]})
+        self.expect_alerts({"NodeDown": [1, "a", "b"], "NoLeader": [""], "NoEdge": [""]})
+
+    def test_a_city_that_drains_and_a_fleet_without_edges_raise_alerts(self) -> None:
+        self.start_cluster([1])
+        for site_id in self.site_ids:
+            self.run_command("drain", site_id)
+        self.expect_alerts({"NoReadyEdge": [""]})
+        self.site_ids = []  # Service discovery drops the edges that have left.
+        self.expect_alerts({"NoEdge": [""]})
+
+    def test_an_edge_whose_renderers_fail_to_start_raises_an_alert(self) -> None:
+        self.start_cluster([1])
+        [series] = [series for series in self.scrape_series("a") if "renderers_loading" in series]
+        self.expect_alerts({}, values={series: "1"})
+        self.expect_alerts({"NoRenderer": ["a"], "RenderersFail": ["a", "b"]}, {"renderer_fail": 1}, {series: "1"})
 
     def test_a_blocked_rejoin_gate_raises_alerts(self) -> None:
         self.site_ids = []
@@ -72,7 +87,8 @@ class AlertsTest(ProcessFixture):
         self.get_node_status(1)
         wait_until(lambda: "waits for voter 3. Start it" in self.wait_for_condition(2, "awaiting_voters"))
         self.kill_processes(1)
-        self.expect_alerts({"RejoinGateBlocked": [2], "NodeNotReady": [2], "NodeDown": [1, 3], "NoLeader": [""]})
+        self.expect_alerts({"RejoinGateBlocked": [2], "NodeNotReady": [2], "NodeDown": [1, 3], "NoLeader": [""],
+                            "NoEdge": [""]})
 
     def test_a_diverged_replica_raises_alerts(self) -> None:
         self.start_cluster()
@@ -85,7 +101,7 @@ class AlertsTest(ProcessFixture):
         self.kill_processes(players, "a", "b")
         self.wait_until_ready(1, 2)
         self.expect_alerts({"ReplicaDiverged": [3], "NodeNotReady": [3], "NodeDown": ["a", "b"],
-                            "SessionsUnserved": [""]})
+                            "SessionsUnserved": [""], "NoEdge": [""]})
 
     def test_an_expiring_certificate_raises_an_alert(self) -> None:
         self.start_cluster([1])
