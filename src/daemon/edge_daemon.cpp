@@ -111,6 +111,7 @@ class EdgeDaemon {
                         game->get_profile().frame_format.width, game->get_profile().frame_format.height)),
         recorder_(config.load_log_path),
         host_monitor_(config, game),
+        certificate_watch_(get_tls_files(cluster.keys_directory, edge_role)),
         local_node_(get_tls_files(cluster.keys_directory, edge_role), 0, cluster.name),
         log_(json{{"site_id", settings_.site.id}}),
         hooks_(extension({cluster, &config, local_node_, log_})),
@@ -227,7 +228,9 @@ class EdgeDaemon {
 
   /// An edge that was starting, paused or cut off may have missed a key command.
   void reload_keys_after_downtime(TimePoint now) {
-    if (node_.get_statistics().is_ready && std::exchange(ready_time_, now) < now - key_reload_downtime_min) {
+    if (!node_.get_statistics().is_ready) {
+      certificate_watch_.post_reload_after_change(key_reload_tasks_, log_, [this] { reload_keys(); });
+    } else if (std::exchange(ready_time_, now) < now - key_reload_downtime_min) {
       post_key_reload(key_reload_tasks_, log_, [this] { reload_keys(); });
     }
   }
@@ -366,6 +369,7 @@ class EdgeDaemon {
   EdgeRecorder recorder_;
   HostMonitor host_monitor_;
   std::mutex key_reload_mutex_;  ///< Keeps a concurrent reload from installing an older file last.
+  CertificateWatch certificate_watch_;
   LocalNode local_node_;
   std::optional<GatewayThread> gateway_;
   EventLog log_;

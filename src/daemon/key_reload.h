@@ -33,4 +33,34 @@ inline void post_key_reload(TaskQueue& tasks, EventLog& log, std::function<void(
   });
 }
 
+/// Notices new certificate files. A node whose certificate has expired is connected to no other, so a key command may
+/// not find it.
+class CertificateWatch {
+ public:
+  /// Construct it before the certificates are read.
+  explicit CertificateWatch(TlsFiles files) : files_(std::move(files)), write_times_(read_write_times()) {}
+
+  /// Like post_key_reload(), but it skips reload_keys unless a file has changed since the last call. All calls must
+  /// name the same tasks.
+  void post_reload_after_change(TaskQueue& tasks, EventLog& log, std::function<void()> reload_keys) {
+    post_key_reload(tasks, log, [this, reload_keys = std::move(reload_keys)] {
+      if (const WriteTimes write_times = read_write_times(); std::exchange(write_times_, write_times) != write_times) {
+        reload_keys();
+      }
+    });
+  }
+
+ private:
+  using WriteTimes = std::array<std::filesystem::file_time_type, 3>;
+
+  [[nodiscard]] WriteTimes read_write_times() const {
+    std::error_code ignored_error;
+    return {last_write_time(files_.authority_certificate, ignored_error),
+            last_write_time(files_.certificate, ignored_error), last_write_time(files_.private_key, ignored_error)};
+  }
+
+  TlsFiles files_;
+  WriteTimes write_times_;
+};
+
 }  // namespace twinrender

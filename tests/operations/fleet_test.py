@@ -3,6 +3,7 @@
 import http.server
 import json
 import socket
+import subprocess
 import threading
 import time
 import unittest
@@ -23,6 +24,10 @@ class FleetTest(ProcessFixture):
         self.start_edge("b-0")
 
     def start_edge(self, site_id: str) -> None:
+        self.start_edge_process(site_id)
+        self.wait_until_ready(site_id)
+
+    def start_edge_process(self, site_id: str) -> None:
         """Those of site a get flags, and the others variables."""
         self.site_ids.append(site_id)
         port = self.get_port(site_id)
@@ -32,10 +37,34 @@ class FleetTest(ProcessFixture):
         variables = {f"TWINRENDER_{key.upper().replace('-', '_')}": value
                      for key, value in settings.items() if not flags}
         self.start_process(site_id, "edge", "--config", self.config_path, *flags, **variables)
-        self.wait_until_ready(site_id)
 
     def list_directory_ids(self) -> list[str]:
         return [site["id"] for site in self.get_node_status(1)["sites"]]
+
+    def test_status_and_the_dashboard_report_a_fleet_that_drains_or_has_no_edge(self) -> None:
+        self.start_fleet()
+        for site_id in self.site_ids:
+            self.run_command("drain", site_id)
+        wait_until(lambda: "Nobody can join" in self.run_command("status", expected_statuses=(1,)))
+        for site_id in self.site_ids:
+            self.processes[site_id].terminate()
+            self.assertEqual(self.processes[site_id].wait(TIMEOUT_S), 0)
+        wait_until(lambda: not json.loads(self.run_command("status", "--json", expected_statuses=(1,)))["edges"])
+        wait_until(lambda: "no edge is connected" in self.run_command("status", expected_statuses=(1,)))
+        _, url = self.start_dashboard()
+        wait_until(lambda: "no edge is connected" in request_api(url, "api/cluster").get("outage", ""))
+
+    def test_an_edge_without_a_feed_reads_the_renewal_of_its_expired_certificate(self) -> None:
+        self.site_ids = []
+        self.start_cluster([1])
+        for arguments in ("pkey -in edge.key -pubout -out edge.pub",
+                          "x509 -new -subj /CN=edge -force_pubkey edge.pub -days -1 -CA authority.pem "
+                          "-CAkey authority.key -out edge.pem"):
+            subprocess.run(["openssl", *arguments.split()], cwd=self.cluster_directory / "keys", check=True)
+        self.start_edge_process("a")
+        wait_until(lambda: "expired" in self.get_log_path("a").read_text())
+        self.run_command("keys", "renew")
+        self.wait_until_ready("a")
 
     def test_rolling_upgrade_replaces_every_edge_three_times_under_new_ids(self) -> None:
         self.start_fleet()

@@ -1,0 +1,7 @@
+# `keys renew` left nodes with expired certificates disconnected
+
+- **Found by** an independent model's test of that area.
+- **Symptom.** An edge without a table, or a paused one, stayed without a feed after the renewal.
+- **Cause.** It reloaded its keys only once it was ready again, which the expired certificate prevented. No command finds an edge without heartbeats.
+- **Fix.** An edge or a logic node that is not ready reloads when the modification time of a certificate file changes. An unconditional reload would fill the log.
+- **Test.** `operations.test_an_edge_without_a_feed_reads_the_renewal_of_its_expired_certificate`.
