@@ -88,6 +88,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [Replicated log](replicated-log.md)
 - [Record tags](record-tags.md)
 - [Verdicts across memberships, releases and clusters](verdicts-from-logs.md)
+- [What `recover` can know about a directory that its node has left](outdated-directories.md)
 - [Quorums that share two voters](quorums.md), and [their model](quorum-model.md)
 - [Rejoin gate](rejoin-gate.md)
 - [Telling a node's own work from a pause](own-work-and-pauses.md)

@@ -67,7 +67,7 @@ One restart of four of five voters timed out at a load average of 190, before sl
 8a4b2bf4 ran 1,125 seeds each of three to five voters and 1,000 of six, from 81V0000 for V voters. Five failed, all in the oracles of `recover`:
 
 - 8130984, 8140030, 8140871 and 8141089 were the simulator's fault. The replay of a memory snapshot drew a new segment key, so the node's later records did not match its disk. They pass since the replay seeds the key.
-- In 8160675 a voter loses power 1 ms after it has caught up from an empty disk. By the trace, its directory still counts as empty, so `recover` reports a possible loss. It still fails.
+- In 8160675 a voter loses power 1 ms after it has caught up from an empty disk. By the trace, its directory still counts as empty, so `recover` reports a possible loss. [A later fix](bugs/consensus/caught-up-voter-counted-as-empty.md) covers it.
 
 75fdc12e and 8a4b2bf4 alternated three times on 32 idle cores, with at most 0.02% of stolen time. The loads were the rush hour with 2,000 players for 30 s and seed 71, and `benchmark logic --load 1 --voters 3 --duration 15`.
 

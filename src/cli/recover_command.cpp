@@ -11,6 +11,9 @@
 namespace twinrender {
 namespace {
 
+constexpr std::string_view undetectable_rollbacks =
+    "returned to an old disk image or a memory snapshot, ran twice, or have moved away from the directories above";
+
 struct RecoverOptions {
   NodeId served_id = 0;
   NodeId holder_id = 0;
@@ -24,11 +27,11 @@ std::string describe_log_end(const SurvivorReport& report) {
                      report.last_tick != 0 ? fmt::format(" (tick {})", report.last_tick) : "");
 }
 
-void print_survivor(const SurvivorReport& report, const std::string& location) {
+void print_survivor(const SurvivorReport& report, const std::string& location, const std::string& defect) {
   const SurvivorLog& log = report.log;
   std::vector<std::string> facts;
-  if (!log.defect.empty()) {
-    facts.push_back(log.defect);
+  if (!defect.empty()) {
+    facts.push_back(defect);
   }
   if (log.last_position.index != 0) {
     facts.push_back(
@@ -44,14 +47,11 @@ void print_plan(const LogSelection& selection, const SurvivorReport& holder, con
   if (selection.loss_reasons.empty() && selection.tolerated_rollback_count == 0) {
     fmt::print(
         "The logs show no loss, but no spare survivor confirms that. Acknowledged inputs can be lost if any of voters "
-        "{} "
-        "returned to an old disk image or a memory snapshot, or ran twice. No log can reveal that.\n",
-        selection.intact_voter_ids);
+        "{} {}. No log can reveal that.\n",
+        selection.intact_voter_ids, undetectable_rollbacks);
   } else if (selection.loss_reasons.empty()) {
-    fmt::print(
-        "No acknowledged input is lost, unless at least {} of voters {} returned to an old disk image or a memory "
-        "snapshot, or ran twice.\n",
-        selection.tolerated_rollback_count + 1, selection.intact_voter_ids);
+    fmt::print("No acknowledged input is lost, unless at least {} of voters {} {}.\n",
+               selection.tolerated_rollback_count + 1, selection.intact_voter_ids, undetectable_rollbacks);
   } else {
     fmt::print("ACKNOWLEDGED INPUTS MAY BE LOST, those after {} or on another branch:\n  {}\n",
                describe_log_end(holder), fmt::join(selection.loss_reasons, "\n  "));
@@ -77,9 +77,12 @@ void recover_cluster(const ClusterConfig& config, const RecoverOptions& options)
   for (const LogicConfig& node : config.logic_nodes) {
     SurvivorHandle& survivor = *(survivors[node.id] = open_survivor(config, node));
     const SurvivorReport& report = reports[node.id] = survivor.read_report();
-    print_survivor(report, survivor.describe_location());
     logs.push_back(report.log);
     put_member(members, node.get_member());
+  }
+  for (const SurvivorLog& log : logs) {
+    print_survivor(reports.at(log.node_id), survivors.at(log.node_id)->describe_location(),
+                   find_survivor_defect(logs, log));
   }
   std::fflush(stdout);
   if (const std::optional<std::string> error = find_membership_error(members)) {
@@ -98,7 +101,7 @@ void recover_cluster(const ClusterConfig& config, const RecoverOptions& options)
     for (const auto& [id, survivor] : survivors) {
       survivor->fence_log({cluster_id, selection.holder_id});
     }
-    survivors.at(selection.holder_id)->found_incarnation(selection.founding_term, members);
+    survivors.at(selection.holder_id)->found_incarnation(selection.founding_term, members, config.cluster_id);
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format("{}\nEvery log remains. Start no node, and repeat the command", error.what()));
   }

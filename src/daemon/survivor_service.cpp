@@ -134,8 +134,8 @@ class LocalSurvivor final : public SurvivorHandle {
     }
     directory_.load_log().fence_log(fence);
   }
-  void found_incarnation(Term founding_term, const Membership& members) override {
-    directory_.load_log().found_incarnation(founding_term, members);
+  void found_incarnation(Term founding_term, const Membership& members, ClusterId configured_id) override {
+    directory_.load_log().found_incarnation(founding_term, members, configured_id);
   }
 
  private:
@@ -169,8 +169,8 @@ class RemoteSurvivor final : public SurvivorHandle {
   void fence_log(const Fence& fence) override {
     client_.send_command(fence_path, {{"cluster_id", fence.successor_id}, {"founder_id", fence.founder_id}});
   }
-  void found_incarnation(Term founding_term, const Membership& members) override {
-    client_.send_command(found_path, {{"term", founding_term}, {"members", members}});
+  void found_incarnation(Term founding_term, const Membership& members, ClusterId configured_id) override {
+    client_.send_command(found_path, {{"term", founding_term}, {"members", members}, {"configured_id", configured_id}});
   }
   void finish_recovery() override { client_.send_command(finish_path, json::object()); }
 
@@ -225,7 +225,7 @@ ClusterId serve_survivor(const ClusterConfig& cluster, const LogicConfig& node) 
                       survivor.fence_log({successor_id, body.at("founder_id")});
                     })},
                    {found_path, serialize([&](const json& body) {
-                      survivor.found_incarnation(body.at("term"), body.at("members"));
+                      survivor.found_incarnation(body.at("term"), body.at("members"), body.at("configured_id"));
                     })},
                    {finish_path, serialize([&](const json&) { result.set_value(successor_id); })}},
       .downloads = {{report_path, serialize([&] { return encode_message(survivor.read_report()); })}},

@@ -24,7 +24,7 @@ class SurvivorHandle {
   [[nodiscard]] virtual SurvivorReport read_report() = 0;
   [[nodiscard]] virtual std::string describe_location() const = 0;
   virtual void fence_log(const Fence& fence) = 0;
-  virtual void found_incarnation(Term founding_term, const Membership& members) = 0;
+  virtual void found_incarnation(Term founding_term, const Membership& members, ClusterId configured_id) = 0;
   /// Ends serve_survivor().
   virtual void finish_recovery() {}
 };

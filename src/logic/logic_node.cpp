@@ -134,7 +134,9 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     return feed_.is_building() || (settings_.report_pool_progress && state_.get_input_applier().is_speculating());
   }
 
-  void apply_recovery(ClusterId predecessor_id) override { replica_.apply_recovery(predecessor_id); }
+  void apply_recovery(ClusterId predecessor_id, ClusterId abandoned_id) override {
+    replica_.apply_recovery(predecessor_id, abandoned_id);
+  }
 
   [[nodiscard]] Duration get_total_apply_time() const override { return total_apply_time_; }
 

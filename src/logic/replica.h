@@ -17,7 +17,10 @@ class Replica {
     state_.set_apply_settings(std::move(apply_settings));
   }
 
-  void apply_recovery(ClusterId predecessor_id) { state_.apply_recovery(predecessor_id); }
+  void apply_recovery(ClusterId predecessor_id, ClusterId abandoned_id) {
+    state_.apply_recovery(predecessor_id);
+    state_.add_ancestor(abandoned_id);
+  }
   void set_cluster_id(ClusterId cluster_id) { state_.set_cluster_id(cluster_id); }
 
   /// See LogicState::prepare_entry().

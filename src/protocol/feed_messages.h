@@ -95,10 +95,12 @@ struct FeedPong {
   std::vector<FeedNode> members;
   /// The request's cluster_id if this node's world descends from that cluster's, and otherwise 0.
   std::uint64_t predecessor_id = 0;
+  /// The clusters whose world this one continues or has replaced, by `recover` or `restore`.
+  std::vector<std::uint64_t> ancestor_ids;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.ping_time, self.clock, self.applied_tick, self.cluster_id, self.cluster_aliases, self.members,
-          self.predecessor_id);
+          self.predecessor_id, self.ancestor_ids);
   }
 };
 

@@ -74,7 +74,12 @@ class FaultInjector {
           return consensus && consensus->get_status().last_index == 0 &&
                  (rolled_back_ids_.contains(id) || !caught_up_ids_.contains(id));
         });
-    return !rolled_back_ids_.empty() && cluster_.get_history_size() > 0 &&
+    // The first leader's barrier is no part of the history, and the empty voters may have committed more after it.
+    const bool has_commits = std::ranges::any_of(cluster_.get_node_ids(), [&](NodeId id) {
+      const std::unique_ptr<Consensus>& consensus = cluster_.get_node(id).consensus;
+      return consensus && consensus->get_status().applied_index > 1;
+    });
+    return !rolled_back_ids_.empty() && (has_commits || cluster_.get_history_size() > 0) &&
            static_cast<std::size_t>(empty_count) >= get_quorum_size(settings_.voter_count);
   }
 

@@ -4,6 +4,7 @@
 #include "consensus/recover_nodes.h"
 #include "consensus/seed_range.h"
 #include "protocol/errors.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -92,12 +93,88 @@ TEST(Recover, four_of_six_voters_lose_nothing_although_one_has_an_old_disk) {
     const SimulatedDisk::Files old_files = cluster.get_node(1).disk.get_files();
     std::ignore = lose_power(cluster, 0);
     cluster.get_node(1).disk.restore_files(old_files);
+    for (const NodeId id : {2, 3, 4}) {
+      // No survivor may know that the disk is old.
+      SimulatedDisk::Files files = cluster.get_node(id).disk.get_files();
+      files.erase(peer_positions_file_name);
+      cluster.get_node(id).disk.restore_files(files);
+    }
     const LogSelection selection = recover_nodes(cluster, {{1, 2, 3, 4}}).value();
     EXPECT_THAT(selection.loss_reasons, IsEmpty());
     EXPECT_EQ(selection.tolerated_rollback_count, 1);
     EXPECT_THAT(selection.unfenced_voter_ids, ElementsAre(5, 6));
     start_nodes(cluster, {1, 2, 3, 4});
     ASSERT_TRUE(cluster.wait_for_progress({1, 2, 3, 4}, 3s));
+  }
+}
+
+/// Moves node 1 to an empty or a copied directory, and commits entries that node 2 lacks. Returns the verdict for node
+/// 2 and for the directory that node 1 has left.
+LogSelection recover_beside_former_directory(TestCluster& cluster, bool is_copied, bool has_witness) {
+  cluster.run_for(2s);
+  if (!has_witness) {
+    cluster.stop_node(2);
+    cluster.run_for(2s);
+  }
+  cluster.stop_node(1);
+  const SimulatedDisk::Files former_files = cluster.get_node(1).disk.get_files();
+  cluster.restart_with_files(1, is_copied ? former_files : SimulatedDisk::Files{});
+  cluster.run_for(4s);
+  cluster.stop_node(2);
+  EXPECT_TRUE(cluster.wait_for_progress({1, 3}, 3s)) << cluster.describe_nodes();
+  cluster.run_for(1s);
+  stop_all_nodes(cluster);
+  cluster.get_node(1).disk.restore_files(former_files);
+  return recover_nodes(cluster, {{1, 2}}).value();
+}
+
+TEST(Recover, announces_a_loss_beside_a_directory_that_another_survivor_knows_to_be_outdated) {
+  for (const std::uint64_t seed : get_seed_range(10)) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    TestCluster cluster({.seed = seed, .voter_count = static_cast<NodeId>(3 + seed % 2)});
+    EXPECT_THAT(recover_beside_former_directory(cluster, seed % 4 < 2, true).loss_reasons,
+                ElementsAre(HasSubstr("voters [1, 3")));
+  }
+}
+
+TEST(RecoverKnownIssue, announces_a_loss_beside_a_former_directory_without_a_witness_of_the_move) {
+  TestCluster cluster({.voter_count = 5});
+  const LogSelection selection = recover_beside_former_directory(cluster, true, false);
+  EXPECT_EQ(selection.tolerated_rollback_count, 0);
+  EXPECT_KNOWN_FAILURE(EXPECT_FALSE(selection.loss_reasons.empty()));
+}
+
+TEST(Recover, counts_a_voter_as_intact_as_soon_as_it_has_caught_up_from_an_empty_disk) {
+  for (const std::uint64_t seed : get_seed_range(10)) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    TestCluster cluster({.seed = seed, .voter_count = 4});
+    cluster.run_for(1s);
+    cluster.restart_with_files(1, {});
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.is_caught_up(1); }, 5s));
+    stop_all_nodes(cluster);
+    EXPECT_THAT(recover_nodes(cluster, {{1, 2}}).value().loss_reasons, IsEmpty());
+  }
+}
+
+TEST(Recover, holder_starts_without_its_incarnation_file_at_any_time_after_its_first_segment) {
+  for (int step_count = 0; step_count < 20; ++step_count) {
+    SCOPED_TRACE(testing::Message() << "step_count=" << step_count);
+    TestCluster cluster({.voter_count = 4});
+    const std::vector<NodeId> ids = lose_power(cluster, 4);
+    const NodeId holder_id = recover_nodes(cluster, {ids}).value().holder_id;
+    SimulatedDisk& disk = cluster.get_node(holder_id).disk;
+    start_nodes(cluster, ids);
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.is_caught_up(holder_id); }, 3s));
+    cluster.run_for(step_count / 2 * 2ms);
+    cluster.stop_node(holder_id);
+    SimulatedDisk::Files files = disk.get_files();
+    if (step_count % 2 == 0) {
+      files.erase(incarnation_file_name);
+    } else {
+      files.at(incarnation_file_name).clear();
+    }
+    cluster.restart_with_files(holder_id, files);
+    ASSERT_TRUE(cluster.wait_for_progress(ids, 3s)) << cluster.describe_nodes();
   }
 }
 

@@ -6,7 +6,6 @@ import shutil
 import unittest
 
 from cluster_fixture import TIMEOUT_S, wait_until
-from known_issue import expect_known_failure
 from process_fixture import ProcessFixture
 
 VOTER_IDS = (1, 2, 3, 4, 5, 6)
@@ -224,7 +223,7 @@ class RecoverTest(ProcessFixture):
         self.assertEqual(learner.wait(TIMEOUT_S), 2)
         self.assertEqual((self.list_member_ids(1), self.get_statistic(1, "session_count")), ([1], 0))
 
-    def test_known_issue_running_edges_follow_a_cold_copy_from_before_a_recovery(self) -> None:
+    def test_running_edges_follow_a_cold_copy_from_before_a_recovery(self) -> None:
         self.start_cluster([1])
         self.take_cold_copy(1)
         self.kill_processes(1)
@@ -237,14 +236,106 @@ class RecoverTest(ProcessFixture):
         self.restore_cold_copy(1)
         self.recover_cluster("--accept-data-loss")
         self.start_ready_nodes(1)
-        wait_until(lambda: (status := self.get_node_status("a"))["cluster_id"] != cluster_id or any(
-            condition["code"] == "foreign_feed_nodes" for condition in status["conditions"]))
-        with expect_known_failure():
-            self.assertNotEqual(self.get_node_status("a")["cluster_id"], cluster_id)
-
-        self.kill_processes(*self.site_ids)
-        self.start_ready_nodes(*self.site_ids)
         self.wait_for_service(self.start_players())
+        self.assertNotEqual(self.get_node_status("a")["cluster_id"], cluster_id)
+
+    def test_no_edge_returns_to_the_cluster_that_an_earlier_cold_copy_has_replaced(self) -> None:
+        self.site_ids = ["a"]
+        self.start_cluster([1])
+        self.take_cold_copy(1)
+        self.kill_processes(1, "a")
+        self.recover_cluster("--confirm")
+        abandoned_config = self.config_path.read_text()
+        abandoned_directory = self.get_data_directory(1).rename(self.directory / "abandoned")
+        self.get_data_directory(1).mkdir()
+        self.restore_cold_copy(1)
+        self.recover_cluster("--accept-data-loss")
+        self.start_ready_nodes(1, "a")
+        cluster_id = self.get_node_status("a")["cluster_id"]
+
+        self.kill_processes(1)
+        wait_until(lambda: self.get_statistic("a", "feed_lag") > 3)
+        shutil.rmtree(self.get_data_directory(1))
+        abandoned_directory.rename(self.get_data_directory(1))
+        self.config_path.write_text(abandoned_config)
+        self.start_ready_nodes(1)
+        self.wait_for_condition("a", "foreign_feed_nodes")
+        self.assertEqual(self.get_node_status("a")["cluster_id"], cluster_id)
+
+    def test_edges_accept_a_restored_backup_from_before_a_recovery(self) -> None:
+        self.site_ids = ["a"]
+        self.start_cluster([1])
+        backup_path = self.directory / "world.backup"
+        self.run_command("backup", backup_path)
+        self.kill_processes(1)
+        self.recover_cluster("--confirm")
+        self.start_ready_nodes(1)
+        cluster_id = self.get_node_status(1)["consensus"]["cluster_id"]
+        wait_until(lambda: self.get_node_status("a")["cluster_id"] == cluster_id)
+
+        self.kill_processes(1)
+        wait_until(lambda: not self.is_ready("a"))
+        shutil.rmtree(self.get_data_directory(1))
+        self.cluster_id_line = ""
+        self.write_config([1])
+        self.start_node(1, "--bootstrap")
+        self.wait_until_ready(1)
+        self.run_command("restore", backup_path)
+        self.wait_until_ready("a")
+
+    def test_edges_find_a_cluster_that_a_removed_voter_continues(self) -> None:
+        self.site_ids = []
+        self.start_cluster([1, 2])
+        self.site_ids = ["a"]
+        self.write_config([1, 2])
+        self.config_path.write_text(self.config_path.read_text() + "feed_node_ids = [1]\n")
+        self.start_ready_nodes("a")
+        self.run_on_leader("member", "remove", 2)
+        self.kill_processes(2)
+        # The restarted edge learns only the new membership, and its configuration still lists both nodes.
+        self.kill_processes("a")
+        self.start_ready_nodes("a")
+        self.kill_processes(1)
+        wait_until(lambda: not self.is_ready("a"))
+        self.write_config([2])
+        self.recover_cluster("--accept-data-loss")
+        self.start_ready_nodes(2)
+        self.wait_until_ready("a")
+
+    def test_a_voter_with_only_its_snapshot_copies_the_log(self) -> None:
+        self.site_ids = []
+        self.start_cluster()
+        self.kill_processes(3)
+        self.config_path.write_text(self.config_path.read_text().replace("1_000_000", "60"))
+        self.start_ready_nodes(3)
+        snapshot_path = self.get_data_directory(3) / "snapshot"
+        wait_until(snapshot_path.exists)
+        self.kill_processes(3)
+        for path in set(self.get_data_directory(3).iterdir()) - {snapshot_path}:
+            if path.is_file():
+                path.unlink()
+        snapshot = snapshot_path.read_bytes()
+        self.start_ready_nodes(3)
+        self.assertEqual((self.get_data_directory(3) / "damaged-snapshot").read_bytes(), snapshot)
+
+    def test_a_directory_is_not_intact_if_a_survivor_has_seen_its_node_on_another(self) -> None:
+        self.site_ids = []
+        self.start_cluster([1, 2])
+        self.kill_processes(1)
+        former_directory = self.get_data_directory(1).rename(self.directory / "former")
+        positions_path = self.get_data_directory(2) / "peer-positions"
+        self.start_ready_nodes(1)
+        # The first change may still concern the former directory.
+        for _ in range(2):
+            positions = wait_until(lambda: positions_path.exists() and positions_path.read_bytes())
+            self.kill_processes(1)
+            self.start_ready_nodes(1)
+            wait_until(lambda: positions_path.read_bytes() != positions)
+        self.kill_processes(1, 2)
+        shutil.rmtree(self.get_data_directory(1))
+        former_directory.rename(self.get_data_directory(1))
+        self.assertRegex(self.run_command("recover", expected_statuses=(2,)),
+                         r"(?s)node 1 at .*is outdated, since node 2 .*recover --serve 1.*any of voters \[2]")
 
     def test_an_old_disk_beside_a_moved_directory_needs_no_operator(self) -> None:
         self.start_cluster()

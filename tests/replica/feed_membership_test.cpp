@@ -55,6 +55,21 @@ TEST(ClusterChoice, follows_a_successor_and_never_returns) {
   EXPECT_FALSE(choice.handle_answer(start_time + 1h, 1, 7));
 }
 
+TEST(ClusterChoice, follows_another_continuation_of_an_ancestor_once_its_own_cluster_has_stopped) {
+  ClusterChoice choice(3, 7);
+  choice.handle_ancestors(7, {5, 6}, false);
+  choice.handle_ancestors(8, {5}, false);
+  EXPECT_EQ(choice.get_cluster_id(), 7U);
+  // An ancestor, an empty cluster and an unrelated one.
+  choice.handle_ancestors(6, {5}, true);
+  choice.handle_ancestors(8, {}, true);
+  choice.handle_ancestors(9, {4}, true);
+  EXPECT_EQ(choice.get_cluster_id(), 7U);
+  choice.handle_ancestors(8, {5}, true);
+  choice.handle_ancestors(7, {5, 6}, true);
+  EXPECT_EQ(choice.get_cluster_id(), 8U);
+}
+
 TEST(ClusterChoice, one_reachable_node_suffices_after_a_timeout) {
   ClusterChoice choice(3);
   EXPECT_FALSE(choice.handle_answer(start_time, 2, 7));
@@ -122,6 +137,14 @@ TEST_F(SpareFeedNodesTest, are_configured_logic_nodes_until_a_feed_names_the_mem
   EXPECT_THAT(get_spare_ids(), Each(0));
   poll_for(200ms);
   EXPECT_THAT(get_spare_ids(), Each(testing::Ge(4)));
+}
+
+TEST_F(SpareFeedNodesTest, include_a_configured_former_member_only_while_no_member_advances) {
+  spares = {{1, 2, 3}, 77, {{1, "address"}, {2, "address"}, {3, "address"}, {5, "address"}}};
+  run_nodes({1, 2, 3}, {3, 5}, 3s);
+  EXPECT_THAT(get_spare_ids(), Each(0));
+  run_nodes({1, 2, 3}, {5}, 3s);
+  EXPECT_THAT(get_spare_ids(), testing::Contains(5));
 }
 
 TEST_F(SpareFeedNodesTest, include_a_configured_node_at_a_new_address) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "protocol/environment.h"
@@ -11,7 +12,8 @@
 namespace twinrender {
 
 /// Chooses the cluster that an edge belongs to: the configured one, or else that of most of its configured feed nodes.
-/// The edge leaves it only for a cluster that continues its world, after `recover` or `restore`.
+/// The edge leaves it only for a cluster that continues its world or an earlier state of that, after `recover` or
+/// `restore`, and never returns.
 class ClusterChoice {
  public:
   explicit ClusterChoice(std::size_t feed_node_count, std::uint64_t configured_id = 0)
@@ -20,8 +22,20 @@ class ClusterChoice {
 
   void follow_successor(std::uint64_t predecessor_id, std::uint64_t successor_id) {
     if (cluster_id_ == predecessor_id) {
-      cluster_id_ = successor_id;
-      aliases_.clear();
+      change_cluster(successor_id);
+    }
+  }
+
+  /// Takes FeedPong::ancestor_ids. Once the own cluster has stopped, it follows one that shares an ancestor with it,
+  /// such as a new cluster with a backup from before a recovery.
+  void handle_ancestors(std::uint64_t cluster_id, const std::vector<std::uint64_t>& ancestor_ids,
+                        bool has_own_cluster_stopped) {
+    if (has_own_cluster_stopped && cluster_id_ != cluster_id && !former_ids_.contains(cluster_id) &&
+        std::ranges::any_of(ancestor_ids, [this](std::uint64_t id) { return former_ids_.contains(id); })) {
+      change_cluster(cluster_id);
+    }
+    if (cluster_id_ == cluster_id) {
+      former_ids_.insert(ancestor_ids.begin(), ancestor_ids.end());
     }
   }
 
@@ -65,6 +79,12 @@ class ClusterChoice {
   /// How long the choice waits for a majority, which may be down or out of reach.
   static constexpr Duration answer_timeout = 250ms;
 
+  void change_cluster(std::uint64_t cluster_id) {
+    former_ids_.insert(cluster_id_.value_or(0));
+    cluster_id_ = cluster_id;
+    aliases_.clear();
+  }
+
   [[nodiscard]] std::size_t count_answers(std::uint64_t cluster_id) const {
     return std::ranges::count_if(answers_, [&](const auto& answer) { return answer.second == cluster_id; });
   }
@@ -74,6 +94,8 @@ class ClusterChoice {
   TimePoint first_answer_time_ = never;
   std::optional<std::uint64_t> cluster_id_;
   std::vector<std::uint64_t> aliases_;
+  /// The clusters that the edge has left, and the ancestors of those and of the present one.
+  std::set<std::uint64_t> former_ids_;
 };
 
 }  // namespace twinrender

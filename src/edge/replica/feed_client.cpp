@@ -3,6 +3,12 @@
 #include "world/state_hash.h"
 
 namespace twinrender {
+namespace {
+
+/// Outlasts an election and a change of the feed node.
+constexpr Duration cluster_stop_timeout = 2s;
+
+}  // namespace
 
 FeedClient::FeedClient(const FeedClientSettings& settings, const GameProfile& profile, MessageSender& sender)
     : settings_(settings),
@@ -74,6 +80,7 @@ void FeedClient::handle_partial_message(TimePoint now, ConnectionId connection_i
 
 void FeedClient::handle_pong(TimePoint now, ConnectionId connection_id, const FeedPong& pong) {
   cluster_choice_.follow_successor(pong.predecessor_id, pong.cluster_id);
+  cluster_choice_.handle_ancestors(pong.cluster_id, pong.ancestor_ids, now >= publish_time_ + cluster_stop_timeout);
   if (!cluster_choice_.handle_answer(now, connection_id, pong.cluster_id, pong.cluster_aliases)) {
     return;
   }
@@ -145,18 +152,19 @@ void FeedClient::publish_states(TimePoint now) {
     for (std::deque<FeedState>& states = connections_[*id]->get_pending_states();
          !states.empty() && (may_skip || states.front().version->get_previous_tick() <= published_tick_);
          states.pop_front()) {
-      publish_state(std::move(states.front()));
+      publish_state(now, std::move(states.front()));
     }
   }
 }
 
-void FeedClient::publish_state(FeedState state) {
+void FeedClient::publish_state(TimePoint now, FeedState state) {
   if (state.version->get_tick() <= published_tick_) {
     return;
   }
   published_tick_ = state.version->get_tick();
   published_version_ = state.version;
   record_fetcher_.set_version(state.version);
+  publish_time_ = now;
   output_.versions.push_back(std::move(state.version));
   if (state.sites != published_sites_ && (!published_sites_ || *state.sites != *published_sites_)) {
     output_.sites = state.sites;

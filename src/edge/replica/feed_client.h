@@ -89,7 +89,7 @@ class FeedClient {
   void handle_pong(TimePoint now, ConnectionId connection_id, const FeedPong& pong);
   void handle_update(TimePoint now, ConnectionId connection_id, const FeedUpdate& update);
   void publish_states(TimePoint now);
-  void publish_state(FeedState state);
+  void publish_state(TimePoint now, FeedState state);
   void add_to_batch(const Command& command);
   void send_requests(TimePoint now);
 
@@ -115,6 +115,7 @@ class FeedClient {
 
   Tick published_tick_ = 0;
   WorldVersionPointer published_version_;
+  TimePoint publish_time_ = distant_past;
   /// The highest tick of any update, its position and its cluster.
   std::tuple<Tick, TaggedPosition, std::uint64_t> newest_update_;
   /// The cluster of each connection's last snapshot.

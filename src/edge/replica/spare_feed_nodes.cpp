@@ -38,10 +38,7 @@ absl::InlinedVector<ConnectionId, spare_feed_node_count> SpareFeedNodes::update_
   if (configured_ids_.empty()) {
     return changed_ids;
   }
-  start_time_ = std::min(start_time_, now);
-  if (members_.empty() && now - start_time_ >= connect_timeout) {
-    members_ = logic_nodes_;
-  }
+  update_candidates(now, connections);
   std::size_t usable_count = 0;
   for (ConnectionId id = 0; id < configured_ids_.size(); ++id) {
     usable_count += is_advancing(now, connections[id]) && is_member(configured_ids_[id]) ? 1 : 0;
@@ -54,7 +51,7 @@ absl::InlinedVector<ConnectionId, spare_feed_node_count> SpareFeedNodes::update_
     const bool is_pending = (now - target_times_[index] < connect_timeout && !is_silent(now, connections[id])) ||
                             (connections[id] && connections[id]->get_subscription_id() == pending_subscription_id);
     const bool is_working =
-        target && std::ranges::count(members_, *target) > 0 && (is_advancing(now, connections[id]) || is_pending);
+        target && std::ranges::count(candidates_, *target) > 0 && (is_advancing(now, connections[id]) || is_pending);
     if (!is_needed && std::ranges::count(subscribed_ids, id) == 0) {
       target.reset();
     } else if (!is_working) {
@@ -66,6 +63,24 @@ absl::InlinedVector<ConnectionId, spare_feed_node_count> SpareFeedNodes::update_
     }
   }
   return changed_ids;
+}
+
+void SpareFeedNodes::update_candidates(TimePoint now, std::span<const std::optional<FeedConnection>> connections) {
+  start_time_ = std::min(start_time_, now);
+  if (members_.empty() && now - start_time_ >= connect_timeout) {
+    set_members(logic_nodes_);
+  }
+  if (std::ranges::any_of(connections, std::bind_front(is_advancing, now))) {
+    progress_time_ = now;
+  } else if (now >= std::max(progress_time_, start_time_) + connect_timeout) {
+    for (const FeedNode& node : logic_nodes_) {
+      if (std::ranges::none_of(candidates_, [&](const FeedNode& candidate) {
+            return candidate.id == node.id && candidate.address == node.address;
+          })) {
+        candidates_.push_back(node);
+      }
+    }
+  }
 }
 
 bool SpareFeedNodes::is_member(std::uint64_t node_id) const {
@@ -87,8 +102,8 @@ bool SpareFeedNodes::has_configured_connection(TimePoint now, const FeedNode& me
 std::optional<FeedNode> SpareFeedNodes::take_next_member(TimePoint now,
                                                          std::span<const std::optional<FeedConnection>> connections) {
   const auto search_members = [&](std::uint64_t& index, bool requires_voter) -> std::optional<FeedNode> {
-    for (std::size_t step = 0; step < members_.size(); ++step) {
-      const FeedNode& member = members_[++index % members_.size()];
+    for (std::size_t step = 0; step < candidates_.size(); ++step) {
+      const FeedNode& member = candidates_[++index % candidates_.size()];
       if ((member.is_voter || !requires_voter) && !has_configured_connection(now, member, connections) &&
           std::ranges::count(targets_, member) == 0) {
         return member;

@@ -14,10 +14,14 @@ using SpareFeedTargets = std::array<std::optional<FeedNode>, spare_feed_node_cou
 class SpareFeedNodes {
  public:
   /// The search starts at an index that depends on boot_id, which spreads the edges. logic_nodes has the configured
-  /// addresses, and stands for the membership if none is known after a connection's timeout.
+  /// addresses, and stands for the membership if none is known after a connection's timeout. It extends the
+  /// membership once no node has advanced for that long, since `recover` may continue the log of a former member.
   SpareFeedNodes(std::vector<std::uint64_t> configured_ids, BootId boot_id, std::vector<FeedNode> logic_nodes = {});
 
-  void set_members(std::vector<FeedNode> members) { members_ = std::move(members); }
+  void set_members(std::vector<FeedNode> members) {
+    members_ = std::move(members);
+    candidates_ = members_;
+  }
   /// Returns the connections whose target has changed. subscribed_ids keep a target that is merely unnecessary.
   /// The connection with pending_subscription_id keeps its target although it does not advance.
   [[nodiscard]] absl::InlinedVector<ConnectionId, spare_feed_node_count> update_targets(
@@ -29,6 +33,7 @@ class SpareFeedNodes {
   [[nodiscard]] bool is_removed(std::uint64_t node_id) const { return !members_.empty() && !is_member(node_id); }
 
  private:
+  void update_candidates(TimePoint now, std::span<const std::optional<FeedConnection>> connections);
   [[nodiscard]] bool is_member(std::uint64_t node_id) const;
   /// True if a configured connection has member's address, or reaches member under another.
   [[nodiscard]] bool has_configured_connection(TimePoint now, const FeedNode& member,
@@ -39,7 +44,11 @@ class SpareFeedNodes {
   std::vector<std::uint64_t> configured_ids_;
   std::vector<FeedNode> logic_nodes_;
   std::vector<FeedNode> members_;
+  /// The nodes that the search covers. It starts with members_.
+  std::vector<FeedNode> candidates_;
   TimePoint start_time_ = never;
+  /// The last time at which a node advanced.
+  TimePoint progress_time_ = distant_past;
   std::uint64_t search_index_;
   std::uint64_t voter_search_index_;
   std::uint64_t stalled_search_count_ = 0;

@@ -195,6 +195,7 @@ class Consensus::Implementation {
       learn_generations(now, reply->known_generations);
       if (!is_from_superseded_process(sender_id, message)) {
         context.lost_time_detector.handle_reply(now, sender_id, message);
+        record_peer_position(sender_id, message.generation, *reply);
       }
       record_reply_latency(now, sender_id, *reply);
       if (resumption_check) {
@@ -222,6 +223,14 @@ class Consensus::Implementation {
       participant.reset();
     } else if (!participant && !applier.is_halted()) {
       recovery.handle_message(now, sender_id, message);
+    }
+  }
+
+  /// A generation's number exceeds the logs at its passage, so a position that reaches it is missing from any directory
+  /// that the peer used earlier. One write for each generation therefore reveals those to `recover`.
+  void record_peer_position(NodeId sender_id, const Generation& generation, const PositionReply& reply) {
+    if (generation.number != 0 && !context.fork_detector.is_forked(sender_id)) {
+      context.store.put_peer_position({sender_id, reply.stored_commit_position}, generation.number);
     }
   }
 
@@ -264,6 +273,10 @@ class Consensus::Implementation {
     reply.request_time = send_time;
     if (fork_exit_time_ == never) {
       reply.is_forked = context.fork_detector.compare_commits(now, sender_id, request.commits);
+      if (reply.has_recovered) {
+        reply.stored_commit_position =
+            std::min(context.store.get_durable_position(), context.log.get_position(reply.commit_index));
+      }
       context.channel.send_message(sender_id, std::move(reply));
       return;
     }

@@ -45,8 +45,8 @@ class ReplicatedStateMachine {
   /// Reports that the next entry has committed, and returns whether it must wait for the end of its preparation.
   /// Consensus::handle_timeout() must then follow at that end.
   [[nodiscard]] virtual bool should_postpone_entry(TimePoint /*now*/) { return false; }
-  /// Takes the entry with which `recover` has continued the log of predecessor_id.
-  virtual void apply_recovery(ClusterId /*predecessor_id*/) {}
+  /// Takes the entry with which `recover` has continued the log of predecessor_id. See FoundingEntry.
+  virtual void apply_recovery(ClusterId /*predecessor_id*/, ClusterId /*abandoned_id*/) {}
   /// Appends the next part of a snapshot, and returns true after the last. Entries are applied between the parts, and
   /// the snapshot holds the state at its first part. restore_snapshot() abandons it. A call may append nothing.
   virtual bool append_snapshot_part(Bytes& output) = 0;

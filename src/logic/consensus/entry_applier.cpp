@@ -56,7 +56,7 @@ void EntryApplier::apply_entries(TimePoint now) {
       size += entry.data.size();
       state_machine_.apply_entry(now, entry.data);
     } else if (const std::optional<FoundingEntry> founding = decode_founding_entry(entry)) {
-      state_machine_.apply_recovery(founding->predecessor_id);
+      state_machine_.apply_recovery(founding->predecessor_id, founding->abandoned_id);
     }
     // The next entry may end the only state in this batch at which a snapshot can start.
     if (!could_start_snapshot && !partial_snapshot_ && is_snapshot_due()) {

@@ -195,7 +195,9 @@ bool IdentityResolver::is_own_learner(const PositionReply& peer) const {
 }
 
 bool IdentityResolver::is_identity_damaged() const {
-  return std::ranges::count(context_.store.get_damaged_files(), identity_file_name) > 0;
+  // Format version 1 has no hashes, so a snapshot with one has lost the files that held its identity.
+  return std::ranges::count(context_.store.get_damaged_files(), identity_file_name) > 0 ||
+         context_.log.get_last_hash() != 0;
 }
 
 IdentityResolver::Result IdentityResolver::adopt_identity(const IdentityReply& reply) const {

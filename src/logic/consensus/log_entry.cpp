@@ -27,7 +27,16 @@ ChainLink extend_chain(LogPosition previous_position, ChainLink previous_link, c
 }
 
 std::optional<FoundingEntry> decode_founding_entry(const EntryView& entry) {
-  return entry.kind == EntryKind::membership ? decode_message<FoundingEntry>(entry.data) : std::nullopt;
+  if (entry.kind != EntryKind::membership) {
+    return std::nullopt;
+  }
+  FoundingEntry founding;
+  WireReader reader(entry.data);
+  reader(founding);
+  if (reader.is_valid() && reader.get_remainder().size() >= sizeof(ClusterId)) {
+    reader(founding.abandoned_id);
+  }
+  return reader.is_valid() ? std::optional(std::move(founding)) : std::nullopt;
 }
 
 bool EntryBatch::is_well_formed() const {

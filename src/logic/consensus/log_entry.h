@@ -72,6 +72,9 @@ using Membership = std::vector<Member>;
 struct FoundingEntry {
   Membership members;
   ClusterId predecessor_id = 0;
+  /// The configuration's cluster_id if that was another one, as beside a cold copy from before an earlier recovery.
+  /// It follows the visited fields, except in release 0.6.0.
+  ClusterId abandoned_id = 0;
 
   static void visit_fields(auto& self, auto& visit) { visit(self.members, self.predecessor_id); }
 };

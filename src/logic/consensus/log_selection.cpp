@@ -132,6 +132,7 @@ std::vector<SurvivorLog> omit_replaced_logs(Survivors survivors) {
   std::vector<SurvivorLog> logs;
   for (const SurvivorLog& log : survivors) {
     logs.push_back(log);
+    logs.back().defect = find_survivor_defect(survivors, log);
     for (auto fence = log.fences.begin(); fence != log.fences.end(); ++fence) {
       const auto is_continuation = [&](const SurvivorLog& other) {
         return other.cluster_id == fence->successor_id && other.defect.empty();
@@ -141,7 +142,7 @@ std::vector<SurvivorLog> omit_replaced_logs(Survivors survivors) {
         logs.back() = {.node_id = log.node_id,
                        .cluster_id = fence->successor_id,
                        .fences = {std::next(fence), log.fences.end()},
-                       .defect = log.defect};
+                       .defect = logs.back().defect};
       }
     }
   }
@@ -221,7 +222,8 @@ SurvivorLog describe_survivor_log(NodeId node_id, const LogStore& store) {
                        .latest_members = log.get_latest_members(),
                        .defect = find_defect(store),
                        .founding_term = store.get_incarnation().founding_term,
-                       .replaced_ids = store.get_incarnation().replaced_ids};
+                       .replaced_ids = store.get_incarnation().replaced_ids,
+                       .peer_positions = store.get_peer_positions()};
   if (survivor.committed_members.empty()) {
     survivor.committed_members = survivor.latest_members;
   }
@@ -229,6 +231,20 @@ SurvivorLog describe_survivor_log(NodeId node_id, const LogStore& store) {
     survivor.hashes.push_back(log.find_hash(index));
   }
   return survivor;
+}
+
+std::string find_survivor_defect(Survivors survivors, const SurvivorLog& log) {
+  for (const SurvivorLog& witness : survivors) {
+    const auto peer = std::ranges::find(witness.peer_positions, log.node_id, &PeerPosition::node_id);
+    if (log.defect.empty() && witness.cluster_id == log.cluster_id && peer != witness.peer_positions.end() &&
+        peer->position > log.last_position) {
+      return fmt::format(
+          "is outdated, since node {} has seen this node store index={} in term={} (if it has moved, run `recover "
+          "--serve {}` on its current machine)",
+          witness.node_id, peer->position.index, peer->position.term, log.node_id);
+    }
+  }
+  return log.defect;
 }
 
 LogSelection select_log(Survivors stored_logs, NodeId requested_holder_id, ClusterId configured_id) {

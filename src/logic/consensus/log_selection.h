@@ -26,13 +26,14 @@ struct SurvivorLog {
   std::vector<ClusterId> replaced_ids;
   /// The log's format still lets a node of release 0.6.0 lead. Only the state machine's entries show that.
   bool permits_earlier_leader = false;
+  std::vector<PeerPosition> peer_positions;
 
   /// Returns 0 for an index outside hashes.
   [[nodiscard]] EntryHash find_hash(LogIndex index) const;
   static void visit_fields(auto& self, auto& visit) {
     visit(self.fences, self.node_id, self.cluster_id, self.term, self.last_position, self.commit_index,
           self.term_starts, self.hashes, self.leader_id, self.committed_members, self.latest_members, self.defect,
-          self.founding_term, self.replaced_ids, self.permits_earlier_leader);
+          self.founding_term, self.replaced_ids, self.permits_earlier_leader, self.peer_positions);
   }
 };
 
@@ -51,6 +52,10 @@ struct LogSelection {
 };
 
 [[nodiscard]] SurvivorLog describe_survivor_log(NodeId node_id, const LogStore& store);
+
+/// Returns log.defect, or else describes a committed entry that the log lacks although one of survivors has seen its
+/// node store it, as after a move to another directory.
+[[nodiscard]] std::string find_survivor_defect(std::span<const SurvivorLog> survivors, const SurvivorLog& log);
 
 /// Selects the log of requested_holder_id, or the best one if that is 0. Logs that diverge within their last term are
 /// ranked by which branch may have committed, and not by length. configured_id is the configuration's cluster_id, or 0.

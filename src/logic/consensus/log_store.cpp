@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "logic/consensus/membership.h"
 #include "protocol/errors.h"
 #include "protocol/wire.h"
 
@@ -46,6 +47,10 @@ LogStore::LogStore(Disk& disk) : disk_(disk) {
   if (damaged_segment) {
     damaged_copies_.push_back({"damaged-log", std::move(*damaged_segment)});
   }
+  rebuild_incarnation();
+  if (std::ranges::count(names, peer_positions_file_name) > 0) {
+    load_peer_positions();
+  }
   term_ = std::max(term_, log_.get_last_position().term);
   durable_index_ = log_.get_last_index();
   durable_counter_ = submitted_counter_;
@@ -72,9 +77,11 @@ void LogStore::load_identity(const std::string& file_name, NodeIdentity identity
   if (std::ranges::count(incarnation_.replaced_ids, identity.cluster_id) > 0) {
     identity = {identity.node_id, incarnation_.cluster_id};
   } else if (identity_.cluster_id != 0 && identity.cluster_id != identity_.cluster_id &&
-             identity.node_id == identity_.node_id && std::ranges::count(damaged_files_, incarnation_file_name) > 0) {
-    // That file listed the ids of the segments from before a recovery. The hash chain still rejects foreign entries.
-    // The next recovery replaces the file, which must list them again.
+             identity.node_id == identity_.node_id && incarnation_.founding_term == 0) {
+    // A lost incarnation file listed the ids of the segments from before a recovery. See rebuild_incarnation().
+    if (founding_terms_.contains(identity_.cluster_id)) {
+      std::swap(identity_, identity);
+    }
     incarnation_.cluster_id = identity_.cluster_id;
     incarnation_.replaced_ids.push_back(identity.cluster_id);
     return;
@@ -86,6 +93,33 @@ void LogStore::load_identity(const std::string& file_name, NodeIdentity identity
         file_name, identity.node_id, identity.cluster_id, identity_.node_id, identity_.cluster_id));
   }
   identity_ = std::move(identity);
+}
+
+/// Files with two cluster ids belong together if a FoundingEntry or a damaged incarnation file shows a recovery. The
+/// hash chain still rejects foreign entries.
+void LogStore::rebuild_incarnation() {
+  if (incarnation_.founding_term != 0) {
+    return;
+  }
+  for (const ClusterId id : incarnation_.replaced_ids) {
+    if (const auto founding = founding_terms_.find(id); founding != founding_terms_.end()) {
+      incarnation_.founding_term = std::max(incarnation_.founding_term, founding->second);
+    } else if (std::ranges::count(damaged_files_, incarnation_file_name) == 0) {
+      throw InputError(fmt::format(
+          "a log segment belongs to node {0} of cluster {1:016x}, but other files in the data directory to node {0} of "
+          "cluster {2:016x}",
+          identity_.node_id, id, identity_.cluster_id));
+    }
+  }
+}
+
+void LogStore::load_peer_positions() {
+  std::optional<PeerPositionsFile> file = decode_peer_positions_file(disk_.read_file(peer_positions_file_name));
+  if (!file) {
+    damaged_files_.emplace_back(peer_positions_file_name);
+  } else if (file->cluster_id == identity_.cluster_id) {
+    peer_positions_ = std::move(file->positions);
+  }
 }
 
 void LogStore::check_node_id(NodeId node_id) const {
@@ -148,6 +182,9 @@ std::optional<Bytes> LogStore::load_segment(SegmentNumber number) {
       written_index_ = entry_record->previous.index + 1;
       is_written_entry_obsolete_ = entry_record->entry.term < log_.get_snapshot_position().term;
       load_entry(*entry_record);
+      if (const std::optional<FoundingEntry> founding = decode_founding_entry(entry_record->entry)) {
+        founding_terms_[founding->predecessor_id] = entry_record->entry.term;
+      }
     } else if (const auto* header = std::get_if<SegmentHeader>(&record)) {
       load_identity(format_segment_name(number), header->identity);
       term_ = std::max(term_, header->term);
@@ -215,7 +252,26 @@ bool LogStore::try_persist_defect() {
   return get_completed_log_sequence() >= incarnation_sequence_;
 }
 
+void LogStore::put_peer_position(const PeerPosition& peer, LogIndex index_min) {
+  const auto stored = std::ranges::find(peer_positions_, peer.node_id, &PeerPosition::node_id);
+  const auto is_member = [this](NodeId id) { return find_member(log_.get_latest_members(), id) != nullptr; };
+  if (peer.position.index < index_min || !is_member(peer.node_id) ||
+      (stored != peer_positions_.end() && stored->position.index >= index_min)) {
+    return;
+  }
+  std::erase_if(peer_positions_,
+                [&](const PeerPosition& other) { return other.node_id == peer.node_id || !is_member(other.node_id); });
+  peer_positions_.push_back(peer);
+  submit_operation(
+      DiskQueue::background,
+      ReplaceFile{peer_positions_file_name, encode_peer_positions_file({identity_.cluster_id, peer_positions_})});
+}
+
 void LogStore::discard_log() {
+  if (segments_.empty() && !encoded_snapshot_.empty()) {
+    // Nothing shows the cluster of this snapshot, so it may be the only copy of another world.
+    submit_operation(DiskQueue::log, ReplaceFile{"damaged-snapshot", encoded_snapshot_});
+  }
   for (const Segment& segment : std::exchange(segments_, {})) {
     submit_operation(DiskQueue::log, RemoveFile{format_segment_name(segment.number)});
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 
 #include "logic/consensus/disk_monitor.h"
 #include "logic/consensus/memory_log.h"
@@ -24,6 +25,7 @@ class LogStore {
   /// Throws InputError if the files belong to another node.
   void check_node_id(NodeId node_id) const;
   [[nodiscard]] const IncarnationFile& get_incarnation() const { return incarnation_; }
+  [[nodiscard]] const std::vector<PeerPosition>& get_peer_positions() const { return peer_positions_; }
   /// Returns a checksum of the data that was loaded without an identity.
   [[nodiscard]] std::uint64_t get_fingerprint() const { return fingerprint_; }
   [[nodiscard]] Term get_term() const { return term_; }
@@ -70,6 +72,9 @@ class LogStore {
   void clear_defect() { defect_ = LogDefect::none; }
   /// For a defect that the files cannot show. It needs try_persist_defect() too.
   void set_defect(LogDefect defect) { defect_ = defect; }
+  /// Stores peer if its index has reached index_min and the stored one of that node has not. It forgets the nodes that
+  /// are no members. Nothing waits for the write.
+  void put_peer_position(const PeerPosition& peer, LogIndex index_min);
   /// Removes the term, the log and the snapshot. Only before the first write.
   void discard_log();
   /// Has no effect if term is not higher than the current one.
@@ -106,6 +111,8 @@ class LogStore {
   void load_snapshot();
   void load_identity_file();
   void load_identity(const std::string& file_name, NodeIdentity identity);
+  void rebuild_incarnation();
+  void load_peer_positions();
   void find_missing_files();
   [[nodiscard]] LogDefect find_defect() const;
   void compute_fingerprint();
@@ -124,6 +131,9 @@ class LogStore {
   MemoryLog log_;
   NodeIdentity identity_;
   IncarnationFile incarnation_;
+  /// The term of each loaded FoundingEntry, by its predecessor_id.
+  std::map<ClusterId, Term> founding_terms_;
+  std::vector<PeerPosition> peer_positions_;
   std::uint64_t fingerprint_ = 0;
   Term term_ = 0;
   ByteRope encoded_snapshot_;

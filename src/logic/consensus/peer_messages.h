@@ -156,6 +156,8 @@ struct PositionReply {
   bool is_successor = false;
   /// The sender started empty, and has not finished copying the log.
   bool is_log_incomplete = false;
+  /// The sender's last entry that is both committed and durable. Zero from release 0.6.0.
+  LogPosition stored_commit_position;
 
   /// The most up-to-date log has the highest rank.
   [[nodiscard]] std::pair<LogPosition, LogIndex> get_rank() const { return {last_position, commit_index}; }
@@ -163,7 +165,7 @@ struct PositionReply {
     visit(self.nonce, self.last_position, self.commit_index, self.members, self.has_recovered, self.is_leader,
           self.start_id, self.is_ready, self.known_generations, self.request_time, self.commits, self.is_forked,
           self.write_latency, self.is_log_suspect, self.changing_voter_id, self.is_founding_log, self.stored_term,
-          self.is_copy, self.is_successor, self.is_log_incomplete);
+          self.is_copy, self.is_successor, self.is_log_incomplete, self.stored_commit_position);
   }
 };
 

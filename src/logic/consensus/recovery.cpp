@@ -182,10 +182,12 @@ bool Recovery::advance_phase(TimePoint now) {
   if (!store.is_log_durable() || !store.is_snapshot_durable()) {
     return false;
   }
-  has_advanced_term_ = false;
-  // Every vote and acknowledgement awaits a later write.
+  // A node that has left recovery must count as intact after a power loss too.
   store.clear_defect();
-  store.try_persist_defect();
+  if (!store.try_persist_defect()) {
+    return false;
+  }
+  has_advanced_term_ = false;
   return true;
 }
 

@@ -50,6 +50,16 @@ bool is_well_formed(const IdentityFile& file) {
   return file.identity.node_id != 0 && file.identity.cluster_id != 0;
 }
 
+bool is_well_formed(const PeerPositionsFile& file) {
+  return file.cluster_id != 0;
+}
+
+Bytes encode_file(const auto& payload) {
+  Bytes output = start_record(payload, 0);
+  finish_record(whole_file_salt, output);
+  return output;
+}
+
 void append_snapshot_trailer(Bytes& file, const SnapshotView& snapshot) {
   if (!snapshot.term_starts.empty() || snapshot.link.hash != 0) {
     WireWriter{file}(snapshot.term_starts);
@@ -138,9 +148,11 @@ Bytes encode_snapshot(const SnapshotView& snapshot) {
 }
 
 Bytes encode_identity_file(const IdentityFile& file) {
-  Bytes output = start_record(file, 0);
-  finish_record(whole_file_salt, output);
-  return output;
+  return encode_file(file);
+}
+
+Bytes encode_peer_positions_file(const PeerPositionsFile& file) {
+  return encode_file(file);
 }
 
 Bytes encode_incarnation_file(const IncarnationFile& file) {
@@ -181,6 +193,10 @@ std::optional<IdentityFile> decode_identity_file(ByteView file) {
 
 std::optional<IncarnationFile> decode_incarnation_file(ByteView file) {
   return decode_file<IncarnationFile>(file);
+}
+
+std::optional<PeerPositionsFile> decode_peer_positions_file(ByteView file) {
+  return decode_file<PeerPositionsFile>(file);
 }
 
 std::optional<SnapshotView> decode_snapshot(ByteView file) {

@@ -14,6 +14,7 @@ using RecordTag = std::uint64_t;
 inline constexpr const char* snapshot_file_name = "snapshot";
 inline constexpr const char* identity_file_name = "node-identity";
 inline constexpr const char* incarnation_file_name = "incarnation";
+inline constexpr const char* peer_positions_file_name = "peer-positions";
 
 struct TermRecord {
   Term term = 0;
@@ -81,6 +82,21 @@ struct IncarnationFile {
   }
 };
 
+/// A committed entry that another node has reported as durable, so its current directory cannot end earlier.
+struct PeerPosition {
+  NodeId node_id = 0;
+  LogPosition position;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.node_id, self.position); }
+};
+
+struct PeerPositionsFile {
+  ClusterId cluster_id = 0;
+  std::vector<PeerPosition> positions;
+
+  static void visit_fields(auto& self, auto& visit) { visit(self.cluster_id, self.positions); }
+};
+
 /// What the earlier segments tell about one whose header is invalid.
 struct SegmentPredecessor {
   SegmentKey key = 0;
@@ -109,6 +125,7 @@ struct SegmentContents {
 [[nodiscard]] Bytes encode_snapshot(const SnapshotView& snapshot);
 [[nodiscard]] Bytes encode_identity_file(const IdentityFile& file);
 [[nodiscard]] Bytes encode_incarnation_file(const IncarnationFile& file);
+[[nodiscard]] Bytes encode_peer_positions_file(const PeerPositionsFile& file);
 
 /// Encodes a snapshot whose state arrives in parts. No call takes time in proportion to the whole state.
 class SnapshotFileBuilder {
@@ -132,5 +149,6 @@ class SnapshotFileBuilder {
 [[nodiscard]] std::optional<SnapshotView> decode_snapshot(ByteView file);
 [[nodiscard]] std::optional<IdentityFile> decode_identity_file(ByteView file);
 [[nodiscard]] std::optional<IncarnationFile> decode_incarnation_file(ByteView file);
+[[nodiscard]] std::optional<PeerPositionsFile> decode_peer_positions_file(ByteView file);
 
 }  // namespace twinrender

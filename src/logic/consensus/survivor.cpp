@@ -32,7 +32,7 @@ void Survivor::fence_log(const Fence& fence) {
   wait_for_disk();
 }
 
-void Survivor::found_incarnation(Term founding_term, Membership members) {
+void Survivor::found_incarnation(Term founding_term, Membership members, ClusterId configured_id) {
   std::ranges::sort(members, {}, &Member::id);
   IncarnationFile incarnation = store_.get_incarnation();
   const MemoryLog& log = store_.get_log();
@@ -44,7 +44,10 @@ void Survivor::found_incarnation(Term founding_term, Membership members) {
                                  store_.get_term(), founding_term));
   }
   const ClusterId predecessor_id = store_.get_identity().cluster_id;
-  const Bytes data = encode_message(FoundingEntry{std::move(members), predecessor_id});
+  Bytes data = encode_message(FoundingEntry{std::move(members), predecessor_id});
+  if (configured_id != 0 && configured_id != predecessor_id) {
+    WireWriter{data}(configured_id);
+  }
   store_.advance_term(founding_term);
   store_.put_entry(log.get_last_index() + 1, {founding_term, EntryKind::membership, data});
   // The next record stores that commit, so that the former voters need not confirm the change.

@@ -20,7 +20,8 @@ class Survivor {
   /// Keeps the directory from serving any cluster but fence.successor_id.
   void fence_log(const Fence& fence);
   /// Makes this fenced log the first one of its successor. All other survivors must have been fenced.
-  void found_incarnation(Term founding_term, Membership members);
+  /// configured_id is the configuration's cluster_id, or 0.
+  void found_incarnation(Term founding_term, Membership members, ClusterId configured_id = 0);
 
  private:
   void wait_for_disk();

@@ -47,7 +47,8 @@ bool FeedServer::handle_request(TimePoint now, ConnectionId connection_id, const
                         cluster_id_,
                         request.cluster_id == 0 ? cluster_aliases_ : std::vector<ClusterId>{},
                         changed_members_,
-                        is_accepted && request.cluster_id != cluster_id_ ? request.cluster_id : 0};
+                        is_accepted && request.cluster_id != cluster_id_ ? request.cluster_id : 0,
+                        {state_.get_ancestor_ids().begin(), state_.get_ancestor_ids().end()}};
     sender_.send_message(connection_id, encode_message(FeedResponse(pong)));
   }
   try_start_stream(now, connection_id, connection);
