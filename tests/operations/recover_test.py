@@ -3,9 +3,11 @@
 import json
 import re
 import shutil
+import time
 import unittest
 
 from cluster_fixture import TIMEOUT_S, wait_until
+from known_issue import expect_known_failure
 from process_fixture import ProcessFixture
 
 VOTER_IDS = (1, 2, 3, 4, 5, 6)
@@ -262,7 +264,7 @@ class RecoverTest(ProcessFixture):
         self.wait_for_condition("a", "foreign_feed_nodes")
         self.assertEqual(self.get_node_status("a")["cluster_id"], cluster_id)
 
-    def test_edges_accept_a_restored_backup_from_before_a_recovery(self) -> None:
+    def restore_backup_from_before_a_recovery(self, restarts_edge: bool) -> None:
         self.site_ids = ["a"]
         self.start_cluster([1])
         backup_path = self.directory / "world.backup"
@@ -275,13 +277,31 @@ class RecoverTest(ProcessFixture):
 
         self.kill_processes(1)
         wait_until(lambda: not self.is_ready("a"))
+        if restarts_edge:
+            self.kill_processes("a")
+            self.start_node("a")
+            self.get_node_status("a")
         shutil.rmtree(self.get_data_directory(1))
         self.cluster_id_line = ""
         self.write_config([1])
         self.start_node(1, "--bootstrap")
         self.wait_until_ready(1)
         self.run_command("restore", backup_path)
+
+    def test_edges_accept_a_restored_backup_from_before_a_recovery(self) -> None:
+        self.restore_backup_from_before_a_recovery(restarts_edge=False)
         self.wait_until_ready("a")
+
+    def test_known_issue_edge_that_started_during_the_outage_accepts_such_a_backup(self) -> None:
+        self.restore_backup_from_before_a_recovery(restarts_edge=True)
+        # An edge that does not connect never does, so a slow machine cannot turn this failure into a pass.
+        deadline = time.monotonic() + 4
+        wait_until(lambda: self.is_ready("a") or time.monotonic() > deadline)
+        is_ready = self.is_ready("a")
+        with expect_known_failure():
+            self.assertTrue(is_ready)
+        self.kill_processes("a")
+        self.start_ready_nodes("a")
 
     def test_edges_find_a_cluster_that_a_removed_voter_continues(self) -> None:
         self.site_ids = []
