@@ -67,7 +67,7 @@ PlayerTotals evaluate_players(const Scenario& scenario, const HistorySummary& su
       violations.add(Promise::history, "{} was recorded twice", scenario.players[player.player_index].id);
     }
   }
-  PlayerEvaluator evaluator(scenario, faults, violations);
+  PlayerEvaluator evaluator(scenario, {scenario, faults, summary.players}, violations);
   for (std::uint32_t player_index = 0; player_index < players.size(); ++player_index) {
     const ScenarioPlayer& route = scenario.players[player_index];
     const PlayerSummary* player = players[player_index];

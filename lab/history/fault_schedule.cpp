@@ -40,7 +40,8 @@ std::vector<std::pair<double, double>> list_intervals(const std::set<double>& bo
 
 }  // namespace
 
-FaultSchedule::FaultSchedule(const Scenario& scenario, std::span<const FaultRecord> faults)
+FaultSchedule::FaultSchedule(const Scenario& scenario, std::span<const FaultRecord> faults,
+                             std::span<const PlayerSummary> players)
     : scenario_(scenario), edge_faults_(scenario.sites.size()) {
   for (const FaultRecord& fault : faults) {
     // An edge that gets SIGTERM drains, which no player may notice.
@@ -55,11 +56,11 @@ FaultSchedule::FaultSchedule(const Scenario& scenario, std::span<const FaultReco
       }
     }
   }
-  add_quorum_losses(faults);
+  add_quorum_losses(faults, players);
 }
 
-void FaultSchedule::add_quorum_losses(std::span<const FaultRecord> faults) {
-  for (const auto& [start_us, end_us] : list_logic_outages(faults, scenario_.logic_voters)) {
+void FaultSchedule::add_quorum_losses(std::span<const FaultRecord> faults, std::span<const PlayerSummary> players) {
+  for (const auto& [start_us, end_us] : list_logic_outages(faults, scenario_.logic_voters, players)) {
     const double deadline_us = end_us + logic_restart_limit_us;
     quorum_losses_.push_back({{start_us, deadline_us}, deadline_us, "logic_outage"});
   }

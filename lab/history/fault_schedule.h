@@ -23,7 +23,7 @@ struct GapExplanation {
 class FaultSchedule {
  public:
   /// scenario must outlive the schedule.
-  FaultSchedule(const Scenario& scenario, std::span<const FaultRecord> faults);
+  FaultSchedule(const Scenario& scenario, std::span<const FaultRecord> faults, std::span<const PlayerSummary> players);
 
   /// site_index is the serving site when the gap began, absent before the player's first frame. observed_cause is the
   /// cause that the player recorded.
@@ -43,7 +43,7 @@ class FaultSchedule {
     std::string action;
   };
 
-  void add_quorum_losses(std::span<const FaultRecord> faults);
+  void add_quorum_losses(std::span<const FaultRecord> faults, std::span<const PlayerSummary> players);
   /// Returns the quorum losses, and the outages of the player's link to site_index, or to every site if it is absent.
   [[nodiscard]] std::vector<Outage> list_outages(std::size_t player_index, std::optional<std::size_t> site_index) const;
 

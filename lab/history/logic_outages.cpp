@@ -7,9 +7,13 @@
 #include "history/fault_records.h"
 #include "history/fault_schedule.h"
 #include "history/quorum_rules.h"
+#include "protocol/time.h"
 
 namespace twinrender {
 namespace {
+
+/// A frame needs a commit within this time before its display: its prediction, and as much for its delay.
+constexpr double commit_age_max_us = 2 * prediction_tick_count_max * second_us / ticks_per_second;
 
 struct Voter {
   std::vector<const FaultRecord*> faults;
@@ -78,9 +82,38 @@ bool try_commit(std::map<std::string, Voter>& voters, std::size_t voter_count) {
   return has_quorum;
 }
 
+/// Returns the earliest time for the first commit within interval that a displayed frame proves, if any.
+std::optional<double> find_first_commit_us(std::span<const PlayerSummary> players, const TimeInterval& interval) {
+  const double display_min_us = interval.start_us + commit_age_max_us;
+  double display_us = interval.end_us;
+  for (const PlayerSummary& player : players) {
+    const auto run = std::ranges::lower_bound(player.runs, display_min_us, {}, [](const FrameRun& other) {
+      return static_cast<double>(other.last_display_us);
+    });
+    if (run != player.runs.end()) {
+      display_us = std::min(display_us, std::max(static_cast<double>(run->first_display_us), display_min_us));
+    }
+  }
+  return display_us < interval.end_us ? std::optional(display_us - commit_age_max_us) : std::nullopt;
+}
+
+/// Lets every running voter pass its gate, if they are a quorum. Returns whether they are.
+bool try_pass_gates(std::map<std::string, Voter>& voters, std::size_t voter_count) {
+  std::map<std::string, Voter> passed_voters = voters;
+  for (Voter& voter : std::views::values(passed_voters)) {
+    voter.is_in_gate &= voter.has_failed;
+  }
+  if (!try_commit(passed_voters, voter_count)) {
+    return false;
+  }
+  voters = std::move(passed_voters);
+  return true;
+}
+
 }  // namespace
 
-std::vector<TimeInterval> list_logic_outages(std::span<const FaultRecord> faults, std::size_t voter_count) {
+std::vector<TimeInterval> list_logic_outages(std::span<const FaultRecord> faults, std::size_t voter_count,
+                                             std::span<const PlayerSummary> players) {
   std::map<std::string, Voter> voters = group_voter_faults(faults, voter_count);
   std::set<double> boundaries_us;
   for (const Voter& voter : std::views::values(voters)) {
@@ -101,6 +134,13 @@ std::vector<TimeInterval> list_logic_outages(std::span<const FaultRecord> faults
       outages.back().end_us = time_us;
     }
     had_quorum = has_quorum;
+    if (!has_quorum) {
+      const auto next = boundaries_us.upper_bound(time_us);
+      const std::optional<double> commit_us =
+          find_first_commit_us(players, {time_us, next != boundaries_us.end() ? *next : outages.back().end_us});
+      had_quorum = commit_us && try_pass_gates(voters, voter_count);
+      outages.back().end_us = had_quorum ? *commit_us : outages.back().end_us;
+    }
   }
   return outages;
 }

@@ -8,8 +8,9 @@
 
 namespace twinrender {
 
-/// Returns when too few voters were free of faults to commit, or a rejoin gate had to await further voters.
-[[nodiscard]] std::vector<TimeInterval> list_logic_outages(std::span<const FaultRecord> faults,
-                                                           std::size_t voter_count);
+/// Returns when too few voters were free of faults to commit, or a rejoin gate had to await further voters. The faults
+/// do not show in which order the gates were passed, so such a wait ends once the frames of players prove a commit.
+[[nodiscard]] std::vector<TimeInterval> list_logic_outages(std::span<const FaultRecord> faults, std::size_t voter_count,
+                                                           std::span<const PlayerSummary> players);
 
 }  // namespace twinrender

@@ -30,10 +30,10 @@ std::size_t count_largest_burst(const std::vector<std::int64_t>& times_us) {
 
 }  // namespace
 
-PlayerEvaluator::PlayerEvaluator(const Scenario& scenario, std::span<const FaultRecord> faults, Violations& violations)
+PlayerEvaluator::PlayerEvaluator(const Scenario& scenario, FaultSchedule schedule, Violations& violations)
     : scenario_(scenario),
       warmup_us_(scenario.warmup_s * second_us),
-      schedule_(scenario, faults),
+      schedule_(std::move(schedule)),
       overdue_counter_(scenario),
       violations_(violations) {
   for (const char* name : {"missed_refreshes", "gap_max_ms", "handover_completed", "handover_cancelled",

@@ -48,7 +48,7 @@ struct PlayerTotals {
 class PlayerEvaluator {
  public:
   /// scenario and violations must outlive the evaluator.
-  PlayerEvaluator(const Scenario& scenario, std::span<const FaultRecord> faults, Violations& violations);
+  PlayerEvaluator(const Scenario& scenario, FaultSchedule schedule, Violations& violations);
 
   /// The indexes in player must be valid in the scenario.
   void evaluate_player(const PlayerSummary& player);

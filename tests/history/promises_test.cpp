@@ -202,11 +202,11 @@ std::vector<HistoryCase> get_handover_cases() {
 std::vector<HistoryCase> get_quorum_cases() {
   // The gap lasts from 10.5 s to 15 s.
   const auto create_case = [](std::string name, std::vector<Promise> expected_violations, std::size_t voter_count,
-                              const std::vector<FaultRecord>& faults) {
+                              const std::vector<FaultRecord>& faults, int gap_start_index = 630) {
     return HistoryCase{std::move(name), std::move(expected_violations), [=](TestHistory& test) {
                          test.scenario.logic_voters = voter_count;
                          test.faults = faults;
-                         test.remove_frames(630, 900);
+                         test.remove_frames(gap_start_index, 900);
                        }};
   };
   const auto create_pause = [](std::string target, std::optional<std::uint32_t> node_id = {}) {
@@ -238,13 +238,21 @@ std::vector<HistoryCase> get_quorum_cases() {
       create_case("two_of_five_voters", {}, 5, {create_pause("logic:1"), create_pause("logic:4")}),
       create_case("two_of_six_voters", {recovery}, 6, {create_pause("logic:1"), create_pause("logic:4")}),
       create_case("gate_awaits_the_dead_one_of_three_voters", {}, 3,
+                  {{"kill", "logic:3", second_us}, {"kill", "logic:2", 7'000'000, 7'010'000}}, 450),
+      create_case("frames_prove_that_the_gate_has_not_awaited_the_dead_one_of_three_voters", {recovery}, 3,
                   {{"kill", "logic:3", second_us}, {"kill", "logic:2", 2'000'000, 2'010'000}}),
+      create_case("a_later_outage_follows_a_gate_that_frames_disprove", {}, 3,
+                  {{"kill", "logic:3", second_us}, {"kill", "logic:2", 2'000'000, 2'010'000}, create_pause("logic:1")}),
       create_case("gate_after_a_long_pause_awaits_the_dead_one_of_three_voters", {}, 3,
-                  {{"kill", "logic:3", 0}, {"pause", "logic:2", second_us, 4 * second_us}}),
+                  {{"kill", "logic:3", 0}, {"pause", "logic:2", 5 * second_us, 8 * second_us}}, 450),
       create_case("gate_does_not_await_the_dead_one_of_four_voters", {recovery}, 4,
                   {{"kill", "logic:3", second_us}, {"kill", "logic:2", 2'000'000, 2'010'000}}),
       create_case("gates_of_all_await_the_dead_one_of_four_voters", {}, 4,
-                  {{"kill", "logic:3", second_us}, {"kill", "logic:all", 2'000'000, 2'010'000}}),
+                  {{"kill", "logic:3", second_us}, {"kill", "logic:all", 7'000'000, 7'010'000}}, 450),
+      create_case("frames_prove_that_two_of_four_voters_have_passed_their_gates_in_turn", {recovery}, 4,
+                  {{"kill", "logic:3", second_us},
+                   {"restart", "logic:1", 2'000'000, 2'300'000},
+                   {"restart", "logic:2", 2'001'000, 2'010'000}}),
       create_case("gates_of_all_do_not_await_the_dead_one_of_five_voters", {recovery}, 5,
                   {{"kill", "logic:3", second_us}, {"kill", "logic:all", 2'000'000, 2'010'000}}),
       create_case("gate_does_not_await_two_dead_voters_of_six", {recovery}, 6,
@@ -255,8 +263,9 @@ std::vector<HistoryCase> get_quorum_cases() {
       create_case("gates_of_two_voters_await_one_of_two_dead_voters_of_six", {}, 6,
                   {{"kill", "logic:1", 0},
                    {"kill", "logic:2", 0},
-                   {"kill", "logic:3", 1'000'000, 3'500'000},
-                   {"kill", "logic:4", 3'000'000, 4'000'000}}),
+                   {"kill", "logic:3", 5'000'000, 7'500'000},
+                   {"kill", "logic:4", 7'000'000, 8'000'000}},
+                  450),
       create_case("outage_begins_before_the_limit_of_a_gap", {}, 3, {{"pause", "logic:all", 12'000'000, 12'010'000}}),
       create_case("outage_begins_after_the_limit_of_a_gap", {recovery}, 3,
                   {{"pause", "logic:all", 14'000'000, 14'010'000}}),
