@@ -104,6 +104,10 @@ int run_determinism_check(const Game& game, const DeterminismArguments& argument
   }
   fmt::print("state and frames are equal in all {} ticks of {} players{}\n", result.checksums.size(),
              scenario.players.size(), has_reference ? ", and match " + arguments.reference_path.string() : "");
+  std::vector<std::string_view> uncalled_names = result.uncalled_function_names;
+  uncalled_names.emplace_back("the renderer's advance and second renderings");
+  fmt::print("inputs and backend commands had only the payloads of encode_move and encode_tap\n");
+  fmt::print("not called: {}\n", fmt::join(uncalled_names, ", "));
   if (result.has_cosmetic_masks) {
     fmt::print("frames with a cosmetic mask were compared outside it, and only within this run\n");
   }

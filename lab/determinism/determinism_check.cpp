@@ -5,11 +5,13 @@
 #include <sstream>
 
 #include "determinism/input_stream.h"
+#include "determinism/recording_rules.h"
 #include "imaging/frame_views.h"
 #include "loadgen/headset.h"
 #include "loadgen/player_context.h"
 #include "logic/state/logic_state.h"
 #include "protocol/errors.h"
+#include "world/record_set.h"
 #include "world/state_hash.h"
 
 namespace twinrender {
@@ -21,27 +23,53 @@ constexpr std::size_t batch_tick_count_max = 60;
 constexpr std::size_t batch_size_max = std::size_t{128} << 20U;
 constexpr std::string_view file_header = "tick inputs state frames";
 
-/// One logic state and its renderers. The twin differs in everything that a game must not depend on.
+/// Returns the checksum of the state after input. Throws InputError if the migration to rules_version throws.
+std::uint64_t apply_tick(LogicState& state, const TickInput& input, RulesVersion rules_version) {
+  Bytes commands = input.commands;
+  if (input.backend_batch) {
+    WireWriter{commands}(Command(BackendCommand{
+        input.tick.get_value(), state.get_backend().outbox.get_end().get_branch_id(), *input.backend_batch}));
+  }
+  state.apply_entry({.tick = input.tick, .clock_epoch = 1, .commands = commands, .rules_version = rules_version});
+  if (state.get_rules_version() != rules_version) {
+    throw InputError(fmt::format("the migration to rules_version={} has failed: {}", rules_version,
+                                 state.get_rule_failures().last_description));
+  }
+  return hash_bytes(state.save_snapshot());
+}
+
+/// The logic states and the renderers of one machine. The twin differs in everything that a game must not depend on.
+/// The rendered state has the newest rules throughout. If the game has earlier ones, a second state starts with the
+/// oldest, and migrates in the middle of the scenario.
 class Replica {
  public:
   Replica(const Game& game, const Scenario& scenario, bool is_twin)
       : game_(game),
         scenario_(scenario),
         is_twin_(is_twin),
-        state_(std::make_unique<LogicState>(game.get_profile(), game.get_logic())) {}
+        rules_(game.get_logic()),
+        state_(create_state()),
+        migrating_state_(rules_.get_previous_rules() != nullptr ? create_state() : nullptr) {}
 
   /// Returns the frames of each tick, one for each eye in stereo. That of a session that is not open has no pixels.
   std::vector<std::vector<MaskedFrame>> run_batch(std::span<const TickInput> batch) {
     std::vector<std::vector<MaskedFrame>> frames;
-    if (is_twin_) {
-      auto restored = std::make_unique<LogicState>(game_.get_profile(), game_.get_logic());
-      restored->restore_snapshot(state_->save_snapshot());
-      state_ = std::move(restored);
+    for (std::unique_ptr<LogicState>* state : {&state_, &migrating_state_}) {
+      if (is_twin_ && *state) {
+        const Bytes snapshot = (*state)->save_snapshot();
+        *state = create_state();
+        (*state)->restore_snapshot(snapshot);
+      }
     }
     for (const TickInput& input : batch) {
-      state_->apply_entry({.tick = input.tick, .clock_epoch = 1, .commands = input.commands});
       TickChecksums tick{extend_hash(hash_bytes(input.commands), hash_bytes(encode_message(input.poses))),
-                         hash_bytes(state_->save_snapshot())};
+                         apply_tick(*state_, input, rules_.get_rules_version())};
+      if (migrating_state_) {
+        const bool is_migrated = 2 * static_cast<double>(input.tick) > scenario_.duration_s * ticks_per_second;
+        tick.state = extend_hash(
+            tick.state, apply_tick(*migrating_state_, input,
+                                   is_migrated ? rules_.get_rules_version() : state_->get_rules_version_min()));
+      }
       std::vector<MaskedFrame>& tick_frames = frames.emplace_back();
       for (std::size_t index = 0; index < input.poses.size(); ++index) {
         append_views(index, input.poses[index], tick_frames);
@@ -58,8 +86,13 @@ class Replica {
 
   [[nodiscard]] bool has_cosmetic_masks() const { return has_cosmetic_masks_; }
   [[nodiscard]] const ChecksumList& get_checksums() const { return checksums_; }
+  [[nodiscard]] const RecordingRules& get_rules() const { return rules_; }
 
  private:
+  [[nodiscard]] std::unique_ptr<LogicState> create_state() const {
+    return std::make_unique<LogicState>(game_.get_profile(), rules_);
+  }
+
   void append_views(std::size_t player_index, ViewPose pose, std::vector<MaskedFrame>& frames) {
     if (!scenario_.is_stereo_player(player_index)) {
       frames.push_back(render_frame(player_index + 1, pose));
@@ -90,14 +123,26 @@ class Replica {
     }
     BlockingRenderer& renderer = renderers_.try_emplace(session_id, game_).first->second;
     Scene scene{state_->get_tick(), state_->get_tick(), pose, avatar, entities};
+    scene.content_version = profile.content_version_max;
     scene.eyes = eyes;
+    scene.account_id = state_->get_backend().logins.get_account(session_id);
+    RecordSet records;
+    if (scene.account_id != 0) {
+      for (const StoredRecord& record : state_->get_backend().records.list_records(scene.account_id)) {
+        records.store_record(record.key, *record.data);
+      }
+    }
+    scene.records = records.get_records();
+    scene.records_hash = records.get_digest();
     return renderer.render_frame(scene, is_twin_ ? 0xFF : 0);
   }
 
   const Game& game_;
   const Scenario& scenario_;
   bool is_twin_;
+  RecordingRules rules_;
   std::unique_ptr<LogicState> state_;
+  std::unique_ptr<LogicState> migrating_state_;  ///< Null without earlier rules.
   std::map<SessionId, BlockingRenderer> renderers_;
   ChecksumList checksums_;
   bool has_cosmetic_masks_ = false;
@@ -153,6 +198,7 @@ DeterminismResult check_determinism(const Game& game, const Scenario& scenario, 
   }
   result.checksums = source.get_checksums();
   result.has_cosmetic_masks = source.has_cosmetic_masks();
+  result.uncalled_function_names = source.get_rules().list_uncalled_functions();
   return result;
 }
 

@@ -31,10 +31,11 @@ struct DeterminismResult {
   std::optional<Divergence> divergence;
   std::optional<FrameDifference> frame_difference;  ///< Set if the divergence is in "frames".
   bool has_cosmetic_masks = false;
+  std::vector<std::string_view> uncalled_function_names;  ///< Of the newest rules.
 };
 
 /// Plays scenario on two replicas of the game, which render the first rendered_player_count players.
-/// Throws InputError if a renderer fails or a payload is too large.
+/// Throws InputError if a renderer or a migration fails, or a payload is too large.
 [[nodiscard]] DeterminismResult check_determinism(const Game& game, const Scenario& scenario,
                                                   std::size_t rendered_player_count);
 /// Compares the ticks that both lists hold.

@@ -11,6 +11,9 @@ namespace {
 constexpr TickCount move_interval_tick_count = count_ticks(move_interval);
 constexpr double plaza_radius_m = 40;
 constexpr double waypoint_interval_s = 10;
+constexpr std::size_t players_per_guest = 4;
+/// No account has the id of a session.
+constexpr std::uint64_t first_account_id = std::uint64_t{1} << 32U;
 
 }  // namespace
 
@@ -52,6 +55,11 @@ std::optional<TickInput> InputStream::generate_tick() {
       input.poses.push_back(get_pose(players_[index]));
     }
   }
+  if (tick_ % ticks_per_second == ticks_per_second / 2) {
+    input.backend_batch = {"determinism",
+                           2 * (tick_.get_value() / ticks_per_second) + 1,
+                           {game_.encode_move({}, {}), game_.encode_tap({})}};
+  }
   return input;
 }
 
@@ -76,7 +84,11 @@ void InputStream::append_commands(std::size_t player_index, Bytes& commands) {
     return;
   }
   if (!std::exchange(player.has_joined, true)) {
-    append_command(AttachCommand{session_id, 1, 0, 1, encode_position(), tick_ - 1});
+    AttachCommand command{session_id, 1, 0, 1, encode_position(), tick_ - 1};
+    command.account_id = (player_index + 1) % players_per_guest != 0 ? first_account_id + player_index : 0;
+    // The state ignores the account of a command without a token.
+    command.token_expiry_unix_s = 1;
+    append_command(command);
     player.tap_time_s = draw_next_tap_s(script.taps, time_s, player.random);
   } else if ((tick_ + player_index) % move_interval_tick_count == 0) {
     append_input(encode_position());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "loadgen/head_motion.h"
+#include "protocol/backend_commands.h"
 #include "scenario/scenario.h"
 #include "twinrender/game.h"
 
@@ -12,11 +13,13 @@ namespace twinrender {
 struct TickInput {
   Tick tick = 0;
   Bytes commands;
+  std::optional<CommandBatch> backend_batch;
   /// The pose of session i + 1 is at index i.
   std::vector<ViewPose> poses;
 };
 
-/// The log entries that a scenario's players cause on a perfect network. Player i has session i + 1.
+/// The log entries that a scenario's players cause on a perfect network. Player i has session i + 1, and three of
+/// four have an account. The game states no payloads of its backend, so a batch per second has those of a player.
 class InputStream {
  public:
   /// scenario and game must outlive this object. The first pose_count players have a pose in every tick.

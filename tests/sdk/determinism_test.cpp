@@ -7,6 +7,7 @@
 #include "determinism/input_stream.h"
 #include "protocol/errors.h"
 #include "sdk/modified_game.h"
+#include "support/marker_game.h"
 #include "support/temporary_directory.h"
 #include "world/state_hash.h"
 
@@ -29,6 +30,76 @@ TEST(Determinism, the_stand_in_game_is_deterministic_and_its_checksums_change) {
   ASSERT_EQ(result.checksums.size(), 300);
   EXPECT_NE(result.checksums[100].state, result.checksums[200].state);
   EXPECT_NE(result.checksums[100].frames, result.checksums[200].frames);
+}
+
+TEST(Determinism, finds_rules_that_diverge_only_for_accounts_or_only_for_guests) {
+  for (const bool requires_account : {true, false}) {
+    ModifiedGame game;
+    std::uint32_t call_count = 0;
+    game.input_hook = [&](World& world, SessionId session_id) {
+      if ((world.get_account(session_id) != 0) == requires_account) {
+        world.put_record(0, 1, encode_message(++call_count));
+      }
+    };
+    EXPECT_NE(check_game(game).divergence, std::nullopt) << "requires_account=" << requires_account;
+  }
+}
+
+TEST(Determinism, finds_frames_that_diverge_only_with_records) {
+  ModifiedGame game;
+  game.input_hook = [](World& world, SessionId session_id) {
+    world.put_record(world.get_account(session_id), 1, Bytes{1});
+  };
+  std::uint8_t counter = 0;
+  game.frame_hook = [&](const Scene& scene, ByteView, MutableByteView frame) {
+    frame.back() = scene.records.empty() ? 0 : ++counter;
+  };
+  EXPECT_EQ(check_game(game).divergence.value_or(Divergence{}).part, "frames");
+}
+
+/// The second version of MarkerGame's rules. The function with the name divergent_function writes a global counter.
+struct CountingRules final : MarkerGame {
+  [[nodiscard]] std::uint32_t get_rules_version() const override { return 2; }
+  [[nodiscard]] const GameLogic* get_previous_rules() const override {
+    return has_previous_rules ? &previous : nullptr;
+  }
+  void handle_timer(World& world, EntityId) const override { count_call(world, "handle_timer"); }
+  void close_session(World& world, api::SessionId) const override { count_call(world, "close_session"); }
+  void migrate_state(World& world, std::span<const EntityId>) const override { count_call(world, "migrate_state"); }
+  void apply_backend_command(World& world, std::string_view, ByteView) const override {
+    count_call(world, "apply_backend_command");
+  }
+  void count_call(World& world, std::string_view name) const {
+    if (name == divergent_function) {
+      world.put_record(0, 1, encode_message(++call_count));
+    }
+  }
+
+  MarkerGame previous;
+  bool has_previous_rules = true;
+  std::string_view divergent_function;
+  mutable std::uint32_t call_count = 0;
+};
+
+TEST(Determinism, calls_every_function_of_the_newest_rules) {
+  CountingRules game;
+  const Scenario scenario = create_plaza_scenario(1, 8, 5);
+  const DeterminismResult result = check_determinism(game, scenario, 0);
+  EXPECT_EQ(result.divergence, std::nullopt);
+  EXPECT_TRUE(result.uncalled_function_names.empty());
+  for (const char* name : {"handle_timer", "close_session", "migrate_state", "apply_backend_command"}) {
+    game.divergent_function = name;
+    EXPECT_NE(check_determinism(game, scenario, 0).divergence, std::nullopt) << name;
+  }
+}
+
+TEST(Determinism, names_the_functions_that_a_scenario_has_not_called) {
+  CountingRules game;
+  game.has_previous_rules = false;
+  Scenario scenario = create_plaza_scenario(1, 1, 5);
+  scenario.players[0].taps.clear();
+  EXPECT_EQ(check_determinism(game, scenario, 0).uncalled_function_names,
+            (std::vector<std::string_view>{"close_session", "handle_timer"}));
 }
 
 TEST(Determinism, finds_a_difference_in_the_right_eye_alone) {
