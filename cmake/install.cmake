@@ -13,7 +13,9 @@ if(NOT TWINRENDER_CLIENT_ONLY)
   install(FILES packaging/cluster.toml packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/twinrender COMPONENT program)
   install(FILES packaging/twinrender-edge@.service packaging/twinrender-logic@.service
     DESTINATION lib/systemd/system COMPONENT program)
-  install(FILES packaging/common.conf DESTINATION lib/systemd/system/twinrender-.service.d COMPONENT program)
+  # Drop-ins apply in the order of their names, and an operator's must come later.
+  install(FILES packaging/common.conf DESTINATION lib/systemd/system/twinrender-.service.d RENAME 00-common.conf
+    COMPONENT program)
   install(FILES packaging/30-twinrender.conf DESTINATION lib/sysctl.d COMPONENT program)
 endif()
 

@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 
 #include <charconv>
+#include <cmath>
 
 #include "logic/backend/login_table.h"
 #include "logic/backend/outbox.h"
@@ -16,6 +17,8 @@ using nlohmann::ordered_json;
 
 constexpr std::uint64_t default_lifetime_s = 3600;
 constexpr std::uint64_t integer_max = std::numeric_limits<std::uint64_t>::max();
+/// From here on, a double may be a rounded integer.
+constexpr double exact_integer_limit = 0x1p53;
 
 /// A misspelled optional key would otherwise be ignored.
 void check_key(const std::string& key, std::initializer_list<std::string_view> known_keys) {
@@ -32,6 +35,8 @@ json parse_object(const std::string& body, std::initializer_list<std::string_vie
   for (const auto& item : object.items()) {
     check_key(item.key(), known_keys);
   }
+  // Many libraries write an absent optional field as null.
+  std::erase_if(object.get_ref<json::object_t&>(), [](const auto& item) { return item.second.is_null(); });
   return object;
 }
 
@@ -39,7 +44,7 @@ const json& get_field(const json& object, const char* key, bool (json::*has_type
                       const char* type_name) {
   const auto field = object.find(key);
   if (field == object.end() || !((*field).*has_type)()) {
-    throw InputError(fmt::format("{} must be {}", key, type_name));
+    throw InputError(fmt::format("{} {}must be {}", key, field == object.end() ? "is missing, and " : "", type_name));
   }
   return *field;
 }
@@ -48,7 +53,9 @@ std::uint64_t parse_integer(std::string_view name, std::string_view text, std::u
   std::uint64_t value = 0;
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
   if (error != std::errc() || end != text.data() + text.size() || value < min || value > max) {
-    throw InputError(fmt::format("{} must be an integer from {} to {}", name, min, max));
+    // A narrower limit may apply later.
+    throw InputError(max == integer_max ? fmt::format("{} must be a positive integer of at most 64 bits", name)
+                                        : fmt::format("{} must be an integer from {} to {}", name, min, max));
   }
   return value;
 }
@@ -56,6 +63,14 @@ std::uint64_t parse_integer(std::string_view name, std::string_view text, std::u
 /// It also takes a string, since many JSON libraries round numbers above 2^53.
 std::uint64_t get_integer(const json& object, const char* key, std::uint64_t max) {
   const json& field = get_field(object, key, &json::is_primitive, "an integer");
+  if (field.is_number_float()) {
+    const auto value = field.get<double>();
+    if (std::abs(value) >= exact_integer_limit) {
+      throw InputError(
+          fmt::format("{} has a decimal point or an exponent, so it must be below {:.0f}", key, exact_integer_limit));
+    }
+    return parse_integer(key, fmt::format("{:.{}f}", value, value == std::trunc(value) ? 0 : 1), 1, max);
+  }
   return parse_integer(key, field.is_string() ? field.get<std::string>() : field.dump(), 1, max);
 }
 

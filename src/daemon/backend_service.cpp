@@ -18,9 +18,8 @@ using httplib::Request;
 using httplib::Response;
 using nlohmann::ordered_json;
 
-/// Each request occupies a thread until its result is confirmed.
-constexpr std::size_t thread_count = 48;
-constexpr std::size_t poll_count_max = thread_count / 3;
+/// A poll waits in parts of this length, and ends after the first one that finds its client gone.
+constexpr Duration poll_part_duration = 50ms;
 constexpr Duration stop_check_interval = 100ms;
 constexpr Duration site_list_lifetime = 1s;
 
@@ -39,6 +38,12 @@ void set_conflict(Response& response, const char* error, const std::string& mess
                   ordered_json body = ordered_json::object()) {
   body.update({{"error", error}, {"message", message}});
   set_json_reply(response, 409, body);
+}
+
+/// Returns whether page has nothing for query, so that only the end of its wait_time has caused the reply.
+bool is_timeout_page(const EventQuery& query, const EventPage& page) {
+  return page.error == BackendError::none && page.events.empty() && page.rolled_back_count + page.missed_count == 0 &&
+         (!query.cursor || query.cursor->get_branch_id() == page.cursor.get_branch_id());
 }
 
 }  // namespace
@@ -141,11 +146,17 @@ void BackendService::submit_batch(const std::string& body, Response& response) {
 }
 
 void BackendService::read_events(EventQuery query, Response& response) {
-  const absl::Cleanup end_poll = [this] { --poll_count_; };
-  if (++poll_count_ > poll_count_max) {
+  // Cancelled polls return their slots within this wait.
+  if (!poll_slots_.try_acquire_for(4 * poll_part_duration)) {
     throw std::runtime_error(fmt::format("the node is serving {} readers of events already", poll_count_max));
   }
-  const auto page = call_node<EventPage>(EventRequest{std::move(query)});
+  const absl::Cleanup end_poll = [this] { poll_slots_.release(); };
+  const TimePoint end_time = Clock::now() + query.wait_time;
+  EventPage page;
+  do {
+    query.wait_time = std::clamp<Duration>(end_time - Clock::now(), {}, poll_part_duration);
+    page = call_node<EventPage>(EventRequest{query});
+  } while (is_timeout_page(query, page) && Clock::now() < end_time && !is_stopping_ && !has_client_disconnected());
   if (page.error == BackendError::unknown_cursor) {
     set_conflict(response, "unknown_cursor",
                  "the cursor shares no history with this world, which may await its restore");

@@ -49,7 +49,8 @@ void EdgeRecorder::record_report(const EdgeReport& report, EventLog& log) {
     record_event(event, log);
   }
   for (const RendererFailure& failure : report.renderer_failures) {
-    log.log_event("renderer_failed", {{"session_id", failure.session_id.get_value()}, {"message", failure.message}});
+    log.log_event("renderer_failed",
+                  {{"session_id", std::to_string(failure.session_id.get_value())}, {"message", failure.message}});
   }
   utilization_ = report.load.utilization;
 }

@@ -1,6 +1,8 @@
 #include "daemon/http_server.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 #include <httplib.h>
 #include <netinet/tcp.h>
 #include <openssl/crypto.h>
@@ -28,6 +30,9 @@ constexpr Duration socket_timeout = 2s;
 constexpr Duration authorized_write_timeout = 30s;
 /// By default, a socket becomes writable only when a third of its buffer is free, which hides a slow reader's progress.
 constexpr int unsent_size_max = 256 * 1024;
+
+/// The socket of the request that this thread serves. The library passes no connection to a handler.
+thread_local int request_descriptor = -1;
 
 /// Gives the library the bytes that are already received, and then those of the socket.
 class RequestStream final : public httplib::Stream {
@@ -139,9 +144,11 @@ void handle_exception(const Request& /*request*/, Response& response, std::excep
 }
 
 bool has_bearer_token(const Request& request, const std::string& token) {
-  const std::string expected = "Bearer " + token;
-  const std::string actual = request.get_header_value("Authorization");
-  return actual.size() == expected.size() && CRYPTO_memcmp(actual.data(), expected.data(), expected.size()) == 0;
+  const std::string field = request.get_header_value("Authorization");
+  const std::pair<absl::string_view, absl::string_view> parts = absl::StrSplit(field, absl::MaxSplits(' ', 1));
+  const absl::string_view actual = absl::StripLeadingAsciiWhitespace(parts.second);
+  return absl::EqualsIgnoreCase(parts.first, "Bearer") && actual.size() == token.size() &&
+         CRYPTO_memcmp(actual.data(), token.data(), token.size()) == 0;
 }
 
 bool has_secret(const Request& request, const HttpSettings& settings) {
@@ -197,6 +204,11 @@ bool read_body(const Request& request, const httplib::ContentReader& read_conten
 void set_reply(Response& response, int status, const std::string& text) {
   response.status = status;
   response.set_content(text, "text/plain; charset=utf-8");
+}
+
+bool has_client_disconnected() {
+  pollfd request{.fd = request_descriptor, .events = POLLRDHUP};
+  return poll(&request, 1, 0) > 0;
 }
 
 void add_post_route(httplib::Server& server, const std::string& path,
@@ -263,6 +275,11 @@ class HttpServer::Implementation : private RoutedServer {
       }
       return HandlerResponse::Unhandled;
     });
+    set_error_handler([](const Request& /*request*/, Response& response) {
+      if (response.status == 404 && response.body.empty()) {
+        set_reply(response, 404, "this server has no route with that method and path");
+      }
+    });
     add_routes(*this);
     event_thread_ = std::thread([this] { io_context_.run(); });
   }
@@ -298,6 +315,7 @@ class HttpServer::Implementation : private RoutedServer {
   void serve_request(HttpConnection connection) {
     connection.received = remove_range_fields(connection.received);
     RequestStream stream(connection, stop_reader_.native_handle());
+    request_descriptor = stream.socket();
     const bool is_last_request =
         !settings_.is_persistent && !connection.received.starts_with(keep_alive_request_start_);
     bool is_closed = false;

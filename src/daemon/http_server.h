@@ -20,6 +20,9 @@ class TlsSession;
 
 void set_reply(httplib::Response& response, int status, const std::string& text);
 
+/// Call it in a handler. Returns whether its client has closed the connection, or the sending half of it.
+[[nodiscard]] bool has_client_disconnected();
+
 struct HttpSettings {
   /// The option or key that sets bind_address, for error messages.
   std::string_view address_name;

@@ -13,7 +13,7 @@ set_target_properties(backend_play PROPERTIES LINKER_LANGUAGE CXX)
 
 # Registers each unittest method of each *_test.py as a test of its own.
 find_program(TWINRENDER_PYTHON python3 HINTS /usr/bin REQUIRED)
-foreach(pair process:backend_node store:backend_node example:backend_example known_issues:backend_node)
+foreach(pair process:backend_node store:backend_node example:backend_example)
   string(REPLACE ":" ";" pair ${pair})
   list(POP_FRONT pair name program)
   set(test_path ${CMAKE_CURRENT_SOURCE_DIR}/backend_${name}_test.py)

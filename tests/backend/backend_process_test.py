@@ -146,6 +146,46 @@ class BackendProcessTest(BackendFixture):
         self.assertEqual(self.seen_replies, {(path, status) for path, item in DESCRIPTION["paths"].items()
                                              for operation in item.values() for status in operation["responses"]})
 
+    def test_integers_may_have_a_decimal_point_and_optional_fields_may_be_null(self) -> None:
+        self.start_cluster([1])
+        login = {"account_id": 7.0, "latitude": 0, "longitude": 0}
+        for fields, lifetime_s in (({"lifetime_s": 6e4}, 60000),
+                                   ({"lifetime_s": None, "session_id": None, "browser": None}, 3600)):
+            expiry_unix_s = self.call_api("/v1/credentials", login | fields)["expiry_unix_s"]
+            self.assertAlmostEqual(expiry_unix_s - time.time(), lifetime_s, delta=TIMEOUT_S)
+        # The last one may be a rounded id of another account.
+        for account_id in (7.5, 6.99, -7.0, 0.0, None, 2.0**53):
+            self.assertIn("account_id", self.call_api("/v1/credentials", login | {"account_id": account_id}, 400))
+
+    def start_request(self, path: str, authorization: str) -> LogicConnection:
+        context = ssl.create_default_context(cafile=self.keys_directory / "authority.pem")
+        connection = LogicConnection(self.get_address(1), context, TIMEOUT_S)
+        self.addCleanup(connection.close)
+        connection.request("GET", path, None, {"Authorization": authorization})
+        return connection
+
+    def test_only_the_authorization_scheme_is_case_insensitive(self) -> None:
+        self.site_ids = []
+        self.start_cluster([1])
+        secret = self.read_secret()
+        for authorization, status in ((f"bearer {secret}", 404), (f"BEARER  {secret}", 404), (secret, 401),
+                                      (f"Bearer {secret.swapcase()}", 401), (f"Basic {secret}", 401), ("Bearer", 401)):
+            response = self.start_request("/v1/unknown", authorization).getresponse()
+            self.assertEqual(response.status, status)
+            self.assertNotEqual(response.read(), b"")
+
+    def test_cancelled_polls_free_their_slots(self) -> None:
+        self.site_ids = []
+        self.start_cluster([1])
+        path = f"/v1/events?cursor={self.call_api('/v1/events')['cursor']}&wait_ms=10000"
+        start_time = time.monotonic()
+        connections = [self.start_request(path, f"Bearer {self.read_secret()}") for _ in range(17)]
+        wait_until(lambda: "16 readers" in str(self.send_request("/v1/events")[1]))
+        for connection in connections:
+            connection.close()
+        self.call_api("/v1/events")
+        self.assertLess(time.monotonic() - start_time, 10, "only the end of wait_ms has freed a slot")
+
     def test_node_without_a_quorum_renews_no_credentials(self) -> None:
         """It cannot tell whether the others have revoked the session."""
         self.start_cluster()

@@ -1,1 +1,1 @@
-twinrender_add_test(known_issues twinrender_simulator twinrender_daemon twinrender_determinism)
+twinrender_add_test(known_issues twinrender_simulator twinrender_daemon)

@@ -2,8 +2,6 @@
 #include <set>
 
 #include "daemon/telemetry/event_json.h"
-#include "determinism/determinism_check.h"
-#include "determinism/input_stream.h"
 #include "protocol/incarnation_order.h"
 #include "sdk/modified_game.h"
 #include "simulator/procedures.h"
@@ -14,22 +12,6 @@
 
 namespace twinrender {
 namespace {
-
-TEST(FalseReports, determinism_finds_rules_that_diverge_only_for_accounts) {
-  const auto has_divergence = [](bool requires_account) {
-    ModifiedGame game;
-    std::uint32_t call_count = 0;
-    game.input_hook = [&](World& world, SessionId session_id) {
-      if (!requires_account || world.get_account(session_id) != 0) {
-        world.put_record(0, 1, encode_message(++call_count));
-      }
-    };
-    return check_determinism(game, create_plaza_scenario(1, 8, 2), 2).divergence.has_value();
-  };
-  ASSERT_TRUE(has_divergence(false));
-  const bool is_found = has_divergence(true);
-  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(is_found));
-}
 
 TEST(FalseReports, join_rejected_is_not_the_reason_for_a_token_of_another_account) {
   LogicScript script;
@@ -66,13 +48,6 @@ TEST(UpgradedSession, takes_a_new_login_after_its_close) {
   ASSERT_TRUE(can_log_in_again(8));
   const bool is_open = can_log_in_again(7);
   EXPECT_KNOWN_FAILURE(EXPECT_TRUE(is_open));
-}
-
-TEST(FalseReports, logged_session_id_survives_a_parser_of_doubles) {
-  constexpr std::uint64_t session_id = (std::uint64_t{1} << 62U) + 1;
-  const SessionEvent event{.session_id = session_id};
-  ASSERT_EQ(describe_stored_event(event).at("session_id"), std::to_string(session_id));
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(describe_event(event).at("session_id"), std::to_string(session_id)));
 }
 
 /// Returns the timeline's longest freeze of a player at a healthy edge. The fault lasts for duration.

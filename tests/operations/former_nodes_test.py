@@ -28,7 +28,7 @@ class FormerNodesTest(ProcessFixture):
         self.wait_for_service(self.start_players())
         self.kill_processes(1, 2)
 
-        def find_join() -> int | None:
+        def find_join() -> str | None:
             records = [json.loads(line) for line in self.get_log_path("a").read_text().split("\n")[:-1]]
             return next((record["session_id"] for record in records if record.get("kind") == "join"), None)
 

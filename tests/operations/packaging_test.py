@@ -32,6 +32,11 @@ class PackagingTest(unittest.TestCase):
             subprocess.run(command, env={"MAINPID": str(process.pid), "PATH": os.devnull}, check=True)
         self.assertEqual(process.returncode, -signal.SIGHUP)
 
+    def test_a_numbered_systemd_drop_in_overrides_the_packaged_one(self) -> None:
+        """systemd applies drop-ins in the order of their names."""
+        [rule] = re.findall(r"install\(FILES [^)]*\.service\.d[^)]*\)", (ROOT / "cmake/install.cmake").read_text())
+        self.assertLess(re.findall(r"[\w-]+\.conf", rule)[-1], "01-local.conf")
+
     def test_every_library_whose_header_is_included_is_a_listed_package(self) -> None:
         sources = [path for name in ("src", "lab", "games", "program") for path in (ROOT / name).rglob("*.[ch]*")]
         headers = {Path("/usr/include", name) for path in sources

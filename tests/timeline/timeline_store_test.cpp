@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "daemon/status_json.h"
+#include "daemon/telemetry/event_json.h"
 #include "daemon/telemetry/timeline.h"
 #include "protocol/errors.h"
 #include "protocol/feed_messages.h"
@@ -143,6 +144,13 @@ TEST_F(TimelineStoreTest, survives_any_value_that_a_client_reports) {
   EXPECT_EQ(event["switched_after"], 0.005);
   EXPECT_TRUE(event["admitted_after"].is_null());
   EXPECT_EQ(event["details"], "completed: unknown (flicker_max is 1, but region 24x32+8+16 has 2.5)");
+}
+
+TEST(Timeline, logged_ids_survive_a_parser_of_doubles) {
+  constexpr std::uint64_t id = (std::uint64_t{1} << 62U) + 1;
+  const json fields = describe_event({.session_id = id, .account_id = id + 2});
+  EXPECT_EQ(fields.at("session_id"), std::to_string(id));
+  EXPECT_EQ(fields.at("account_id"), std::to_string(id + 2));
 }
 
 TEST(Timeline, a_query_names_one_positive_decimal_id) {

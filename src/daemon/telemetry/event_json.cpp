@@ -19,16 +19,15 @@ nlohmann::json describe_event(const SessionEvent& event) {
       fields["freeze_count"] = std::uint64_t{report.merged_freeze_count} + 1;
     }
   }
-  fields["session_id"] = event.session_id.get_value();
-  fields["account_id"] = event.account_id;
+  // Many JSON libraries round numbers above 2^53.
+  fields["session_id"] = std::to_string(event.session_id.get_value());
+  fields["account_id"] = std::to_string(event.account_id);
   return fields;
 }
 
 nlohmann::json describe_stored_event(const SessionEvent& event) {
   nlohmann::json fields = describe_event(event);
-  fields.update({{"unix_s", to_seconds(event.report.start_time)},
-                 {"session_id", std::to_string(event.session_id.get_value())},
-                 {"account_id", std::to_string(event.account_id)}});
+  fields["unix_s"] = to_seconds(event.report.start_time);
   return fields;
 }
 

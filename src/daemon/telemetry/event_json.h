@@ -6,10 +6,9 @@
 
 namespace twinrender {
 
-/// Returns the fields of the attempt or the freeze, and the ids. Durations are seconds.
+/// Returns the fields of the attempt or the freeze, and the ids as strings. Durations are seconds.
 [[nodiscard]] nlohmann::json describe_event(const SessionEvent& event);
-/// The same with unix_s, and with the ids as strings, since many JSON parsers round integers above 2^53. Requires a
-/// start_time since the Unix epoch.
+/// The same with unix_s. Requires a start_time since the Unix epoch.
 [[nodiscard]] nlohmann::json describe_stored_event(const SessionEvent& event);
 
 }  // namespace twinrender
