@@ -13,7 +13,8 @@ const namedServerCountMax = 5;
 const clickDistanceMax = 10;
 // In the order of the site table.
 const siteStateColors = {
-  unreachable: "failure", "not ready": "failure", slow: "warning", draining: "muted", ready: "success",
+  unreachable: "failure", "not ready": "failure", slow: "warning", draining: "muted", drained: "muted",
+  ready: "success",
 };
 const causeColors = {
   network: "accent", edge_late: "failure", feed: "warning", reference_lost: "secondary", client_late: "quaternary",
@@ -43,7 +44,8 @@ async function sendRequest(path, options = {}) {
     .catch((error) => Promise.reject(new Error(`The dashboard's server is unreachable: ${error.message}`)));
   if (!response.ok) {
     throw new Error(response.status === 401
-      ? "The token is missing or wrong. Open the URL that twinrender dashboard printed." : await response.text());
+      ? "The token is missing or wrong. Open the URL that twinrender dashboard printed."
+      : await response.text() || `The dashboard's server has answered with status ${response.status}.`);
   }
   return response.json();
 }
@@ -90,14 +92,22 @@ function isComplete(sample) {
   return sample.has_leader && !sample.has_unreachable_edge;
 }
 
-function describeFailedServers() {
-  const ids = cluster.sites.filter((site) => site.error || (site.feed_lag_s ?? Infinity) > feedLagMaxS)
-    .map((site) => site.id);
+// Returns an empty text if no server matches.
+function describeMatchingServers(isMatch, formatSentence) {
+  const ids = cluster.sites.filter(isMatch).map((site) => site.id);
   const remainder = ids.length > namedServerCountMax ? ` and ${ids.length - namedServerCountMax} more` : "";
-  return ids.length === 0 ? "" : `No answer or no feed: ${ids.slice(0, namedServerCountMax).join(", ")}${remainder}.`;
+  return ids.length === 0 ? "" : formatSentence(ids.slice(0, namedServerCountMax).join(", ") + remainder);
 }
 
-// Returns the banner's text and color. It is red only while players may lack a picture.
+function describeFullDrain() {
+  const states = cluster.sites.map((site) => site.state);
+  return states.includes("draining") && !states.includes("ready")
+    ? "Nobody can join, since every server that could admit players drains. " +
+      "Run `twinrender drain SITE --cancel`, or start another server."
+    : "";
+}
+
+// Returns the banner's text and color. It is red only while players may lack a picture or cannot join.
 function describeIncident() {
   const sample = cluster.history.at(-1);
   if (sample.is_outage) {
@@ -107,14 +117,19 @@ function describeIncident() {
     return ["No leader answers, so the number of players without a picture is unknown.", "failure"];
   }
   const lostCount = countPlayersWithoutPicture(sample);
+  const fullDrain = describeFullDrain();
   const sentences = [
-    describeFailedServers(),
+    fullDrain,
+    describeMatchingServers((site) => site.state !== "drained" && (site.feed_lag_s ?? Infinity) > feedLagMaxS,
+      (ids) => `No answer or no feed: ${ids}.`),
     lostCount > 0 ? `${formatNumber(lostCount)} open sessions have lost their server, and the figures omit their players.`
       : sample.has_unreachable_edge && "No open session depends on them.",
     sample.refused_player_count > 0 &&
       `Joins are refused: at least ${formatNumber(sample.refused_player_count)} players find the nearby servers full.`,
+    describeMatchingServers((site) => site.state === "drained", (ids) => `Drained and exited: ${ids}.`),
   ];
-  return [sentences.filter(Boolean).join(" "), lostCount + sample.refused_player_count > 0 ? "failure" : "warning"];
+  const isFailure = fullDrain || lostCount + sample.refused_player_count > 0;
+  return [sentences.filter(Boolean).join(" "), isFailure ? "failure" : "warning"];
 }
 
 // Returns what the players have seen during samples.
@@ -191,8 +206,9 @@ function drawClusterTiles() {
       note: `${formatNumber(computeSum(cluster.freeze_buckets.map(({ count }) => count)))} since ` +
         formatClockTime(cluster.totals_start_unix_s) },
     { label: "Servers ready", value: `${countSites("ready")} of ${sites.length}`,
-      note: `${countSites("unreachable")} unreachable, ${slowCount} slow, ${countSites("draining")} draining`,
-      color: siteStateColors[findWorstState(sites)] },
+      note: `${countSites("unreachable")} unreachable, ${slowCount} slow, ${countSites("draining")} draining` +
+        (countSites("drained") > 0 ? `, ${countSites("drained")} drained` : ""),
+      color: describeFullDrain() ? "failure" : siteStateColors[findWorstState(sites)] },
     { label: "Logic nodes ready", value: `${readyNodeCount} of ${logicNodes.length}`,
       note: leaderId ? `node ${leaderId} leads` : "no leader",
       color: !leaderId ? "failure" : readyNodeCount < logicNodes.length ? "warning" : "success" },
@@ -320,7 +336,7 @@ function createAttemptRow(attempt) {
 
 function createFreezeRow(freeze) {
   return [formatClockTime(freeze.unix_s), freeze.frozen_site_id,
-    createBadge(freeze.cause, causeColors[freeze.cause] ?? "muted"), formatSecondsAsMs(freeze.freeze),
+    createBadge(freeze.cause, causeColors[freeze.cause] ?? "muted"), formatFreeze(freeze, 1),
     createSessionButton(freeze.session_id)];
 }
 

@@ -68,11 +68,13 @@ function drawPlaceholder(container, text) {
   container.replaceChildren(createHtml("p", { class: "empty" }, text));
 }
 
-// The last cell of a short row spans the remaining columns. A table stays as it is while text in it is selected.
+// The last cell of a short row spans the remaining columns. A table stays as it is while it has selected text or the
+// keyboard's focus.
 function drawTable(container, headers, rows, placeholder = "None") {
   const selection = getSelection();
   const hasSelection = !selection.isCollapsed && selection.containsNode(container, true);
-  if (container.classList.toggle("paused", hasSelection) || container.querySelector("td:active")) {
+  if (container.classList.toggle("paused", hasSelection || container.querySelector(":focus-visible") !== null) ||
+    container.querySelector("td:active")) {
     return;
   }
   if (rows.length === 0) {

@@ -5,6 +5,41 @@ import { fieldOfViewDegrees } from "./look_controls.js";
 const marginPx = 44;
 /** The map shows the sites within this distance of the player. */
 const radiusM = 600;
+const labelHeightPx = 14;
+
+interface Label {
+  text: string;
+  color: string;
+  point: [x: number, y: number];
+}
+
+/** Writes each text below or beside its point. It omits one that would leave bounds, or cover a point or an earlier text. */
+function drawLabels(
+  context: CanvasRenderingContext2D,
+  labels: Label[],
+  bounds: { width: number; height: number },
+): void {
+  const occupiedBoxes = labels.map(({ point: [x, y] }) => new DOMRect(x - 5, y - 5, 10, 10));
+  const isFree = ({ left, right, top, bottom }: DOMRect) =>
+    Math.min(left, top, bounds.width - right, bounds.height - bottom) >= 0 &&
+    !occupiedBoxes.some((box) => left < box.right && right > box.left && top < box.bottom && bottom > box.top);
+  context.textBaseline = "top";
+  for (const { text, color, point } of labels) {
+    const [x, y] = point;
+    const { width } = context.measureText(text);
+    const sideTop = y - labelHeightPx / 2;
+    const box = [
+      new DOMRect(x - width / 2, y + 11, width, labelHeightPx),
+      new DOMRect(x + 12, sideTop, width, labelHeightPx),
+      new DOMRect(x - 12 - width, sideTop, width, labelHeightPx),
+    ].find(isFree);
+    if (box !== undefined) {
+      occupiedBoxes.push(box);
+      context.fillStyle = color;
+      context.fillText(text, box.left, box.top);
+    }
+  }
+}
 
 /** Draws the sites, the player's field of view, and its streams from the serving site and a twin's. */
 export function drawMap(canvas: HTMLCanvasElement, avatar: Avatar, yawDegrees: number, status: Status): void {
@@ -47,12 +82,13 @@ export function drawMap(canvas: HTMLCanvasElement, avatar: Avatar, yawDegrees: n
   context.fill();
 
   context.font = `13px ${style.fontFamily}`;
-  context.textAlign = "center";
   context.lineWidth = 2;
+  const labels: Label[] = [];
   for (const site of sites) {
     const role =
       site.id === status.servingSiteId ? "serving" : site.id === status.destinationSiteId ? "destination" : "";
-    context.fillStyle = context.strokeStyle = style.getPropertyValue(`--${role || "muted"}`);
+    const color = style.getPropertyValue(`--${role || "muted"}`);
+    context.fillStyle = context.strokeStyle = color;
     if (role !== "") {
       context.setLineDash(role === "serving" ? [] : [5, 5]);
       context.beginPath();
@@ -61,9 +97,9 @@ export function drawMap(canvas: HTMLCanvasElement, avatar: Avatar, yawDegrees: n
       context.stroke();
     }
     drawDot(site, role === "" ? 5 : 9);
-    const [x, y] = project(site);
-    context.fillText(site.id, x, y + 22, 2 * marginPx - 4);
+    labels.splice(role === "" ? labels.length : 0, 0, { text: site.id, color, point: project(site) });
   }
+  drawLabels(context, labels, { width, height });
   context.fillStyle = style.color;
   drawDot(position, 5);
 }

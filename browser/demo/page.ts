@@ -11,7 +11,8 @@ import {
 } from "../src/index.js";
 import { Avatar, encodeTap } from "./avatar.js";
 import { drawMap } from "./city_map.js";
-import { Connection } from "./connection.js";
+import { Connection, fetchLogin } from "./connection.js";
+import { FreezeMeter } from "./freeze_meter.js";
 import { Headset, type HeadsetRefresh } from "./headset.js";
 import { fieldOfViewDegrees, LookControls } from "./look_controls.js";
 import { enableSound, playCatch } from "./sound.js";
@@ -20,6 +21,8 @@ import { enableSound, playCatch } from "./sound.js";
 const displayDelayMs = 1000 / 60;
 const moveIntervalMs = 500;
 const panelIntervalMs = 100;
+/** Far below a token's lifetime, so that a renewal may fail many times. */
+const renewalIntervalMs = 60_000;
 const catchCueType = 1;
 
 function getElement<Type extends HTMLElement>(id: string, type: new () => Type): Type {
@@ -38,6 +41,10 @@ function setText(id: string, text: string | number): void {
   }
 }
 
+function formatDuration(durationMs: number): string {
+  return durationMs < 10_000 ? `${Math.round(durationMs)} ms` : `${Math.round(durationMs / 1000)} s`;
+}
+
 function describeError(error: unknown): string {
   return error instanceof Error ? error.message : String(error);
 }
@@ -53,7 +60,11 @@ class Game {
   #isInHeadset = false;
   #catchCount = 0;
   #handoverCount = 0;
-  #freezeMaxMs = 0;
+  #freezes = new FreezeMeter();
+  /** By the wall clock, which also runs while the device sleeps. */
+  #renewalTimeMs = Date.now();
+  /** It ends the game at the next refresh. */
+  #failure: Error | null = null;
   #refreshTimeMs = performance.now();
   #moveTimeMs = -Infinity;
   #panelTimeMs = -Infinity;
@@ -90,7 +101,7 @@ class Game {
       this.#handleFrame(frame, displayTimeMs);
     }
     this.#view.draw(client.getReprojection(displayTimeMs)?.matrix);
-    this.#finishRefresh(timeMs);
+    this.#finishRefresh(timeMs, frame !== null);
   }
 
   /** The trigger catches what the head faces, and the grip rides to the next site. */
@@ -118,8 +129,14 @@ class Game {
 
   async #replaceClient(eyes?: ConnectOptions["eyes"]): Promise<void> {
     await this.connection.replaceClient(eyes);
+    this.#freezes.awaitFrame();
     this.#pendingTap = null;
     this.#moveTimeMs = -Infinity;
+  }
+
+  #renewCredentials(): Promise<void> {
+    this.#renewalTimeMs = Date.now();
+    return this.connection.renewCredentials();
   }
 
   #handleHeadsetRefresh(headset: Headset, { timeMs, pose }: HeadsetRefresh): void {
@@ -134,10 +151,17 @@ class Game {
     this.#look.yaw = headPose.yaw;
     client.setPose(headPose);
     headset.drawEyes(client, pose);
-    this.#finishRefresh(timeMs);
+    this.#finishRefresh(timeMs, frame !== null);
   }
 
-  #finishRefresh(timeMs: number): void {
+  #finishRefresh(timeMs: number, hasFrame: boolean): void {
+    if (this.#failure !== null) {
+      throw this.#failure;
+    }
+    this.#freezes.recordRefresh(timeMs, hasFrame);
+    if (Date.now() - this.#renewalTimeMs >= renewalIntervalMs) {
+      this.#renewCredentials().catch(() => undefined);
+    }
     const { avatar } = this;
     const { client } = this.connection;
     for (let event; (event = client.pollEvent());) {
@@ -163,7 +187,7 @@ class Game {
   #handleFrame(frame: Frame, displayTimeMs: number): void {
     setText("notice", "");
     if (this.#pendingTap !== null && frame.inputSequence >= this.#pendingTap.sequence) {
-      setText("latency", `${Math.round(displayTimeMs - this.#pendingTap.timeMs)} ms`);
+      setText("latency", formatDuration(displayTimeMs - this.#pendingTap.timeMs));
       this.#pendingTap = null;
     }
     for (const [type, yaw = 0] of frame.cues.map((cue) => cue.data)) {
@@ -176,10 +200,15 @@ class Game {
   }
 
   #handleEvent(event: ClientEvent): void {
+    if (event.reason === "token_expired") {
+      this.#renewCredentials().catch((error: unknown) => {
+        this.#failure = new Error(`the login has expired, and ${describeError(error)}`);
+      });
+    }
     if (event.type === "handover_finished" && event.outcome === "completed") {
-      this.#freezeMaxMs = Math.max(this.#freezeMaxMs, event.freezeMs);
       setText("handovers", ++this.#handoverCount);
-      setText("freeze", `${Math.round(this.#freezeMaxMs)} ms`);
+    } else if (event.reason === "no_refresh") {
+      // It dates from when the page was hidden.
     } else if (event.type === "frames_stopped" || event.type === "join_refused") {
       setText("notice", `Waiting for frames: ${event.reason.replaceAll("_", " ")}`);
     } else if (event.type === "session_expired") {
@@ -211,7 +240,9 @@ class Game {
     const status = this.connection.client.getStatus();
     const siteIds = [status.servingSiteId, status.destinationSiteId].filter((id) => id !== "");
     setText("site", status.servingSiteId === "" ? "Connecting…" : `● ${[...new Set(siteIds)].join(" → ")}`);
-    getElement("site", HTMLElement).classList.toggle("switching", status.destinationSiteId !== "");
+    const isWaiting = status.destinationSiteId !== "" || !getElement("notice", HTMLElement).hidden;
+    getElement("site", HTMLElement).classList.toggle("waiting", isWaiting);
+    setText("freeze", this.#freezes.freezeMaxMs === null ? "–" : formatDuration(this.#freezes.freezeMaxMs));
     setText("ride", `${avatar.isRiding ? "Riding" : "Ride"} to ${avatar.destination.id}`);
     this.#rideButton.disabled = avatar.isRiding || status.servingSiteId === "";
     this.#headsetButton.disabled = this.#isInHeadset || status.servingSiteId === "";
@@ -220,11 +251,9 @@ class Game {
 }
 
 async function play(): Promise<never> {
-  const response = await fetch("/session", { method: "POST" });
-  if (!response.ok) {
-    throw new Error(await response.text());
-  }
-  const options = (await response.json()) as ConnectOptions;
+  const options = await fetchLogin();
+  setText("session", `Session ${options.sessionId}`);
+  setText("account", `Account ${options.accountId}`);
   const avatar = new Avatar(options.settings.sites);
   const { width, height } = options.settings.frame_format;
   Object.assign(getElement("view", HTMLCanvasElement), { width, height });
@@ -244,6 +273,7 @@ async function play(): Promise<never> {
 play().catch((error: unknown) => {
   setText("notice", `Cannot play: ${describeError(error)}`);
   setText("site", "Disconnected");
+  getElement("site", HTMLElement).classList.add("waiting");
   setText("ride", "Reconnect");
   Object.assign(getElement("ride", HTMLButtonElement), { disabled: false, onclick: () => location.reload() });
 });

@@ -1,5 +1,6 @@
 // Serves the playable page, and stands for a game's backend: it gives credentials to anyone who reaches it.
 import { execFile } from "node:child_process";
+import { randomInt } from "node:crypto";
 import { readFile } from "node:fs/promises";
 import { createServer, type Server, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
@@ -8,6 +9,7 @@ import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
 import type { ConnectOptions, Settings } from "../src/index.js";
+import type { Login } from "./connection.js";
 
 export const packageDirectory = fileURLToPath(new URL("../..", import.meta.url));
 
@@ -36,6 +38,20 @@ export class Backend {
   }
 }
 
+/** Issues a new session of a new account, or renews the credentials of those that the query names. */
+async function sendLogin(response: ServerResponse, backend: Backend, query: URLSearchParams): Promise<void> {
+  const [sessionId = "", accountId = ""] = ["sessionId", "accountId"].map(
+    (name) => query.get(name) ?? String(randomInt(1, 1e12)),
+  );
+  if (![sessionId, accountId].every((id) => /^[1-9]\d{0,17}$/.test(id))) {
+    response.writeHead(400, { "Content-Type": "text/plain" }).end("sessionId and accountId must have 1 to 18 digits");
+    return;
+  }
+  const options = await backend.issueSession("--session", sessionId, "--account", accountId);
+  const login: Login = { ...options, sessionId, accountId };
+  response.writeHead(200, { "Content-Type": "application/json" }).end(JSON.stringify(login));
+}
+
 async function sendFile(response: ServerResponse, path: string): Promise<void> {
   const contentType = contentTypes[extname(path)];
   const body = contentType && (await readFile(path).catch(() => null));
@@ -55,16 +71,18 @@ export async function startServer(
   const server = createServer((request, response) => {
     const handleRequest = async () => {
       // The URL's parser removes every "..".
-      const { pathname } = new URL(`http://localhost${request.url ?? ""}`);
+      const { pathname, searchParams } = new URL(`http://localhost${request.url ?? ""}`);
       if (request.method === "POST" && pathname === "/session") {
-        const session = JSON.stringify(await backend.issueSession());
-        response.writeHead(200, { "Content-Type": "application/json" }).end(session);
+        await sendLogin(response, backend, searchParams);
       } else {
         await sendFile(response, join(rootDirectory, pathname === "/" ? "demo/index.html" : pathname));
       }
     };
     handleRequest().catch((error: unknown) => {
-      response.writeHead(500, { "Content-Type": "text/plain" }).end(String(error));
+      console.error(String(error));
+      response
+        .writeHead(500, { "Content-Type": "text/plain" })
+        .end("the game's server has failed; its log has the cause");
     });
   });
   await new Promise<void>((resolve, reject) => server.once("error", reject).listen(port, "127.0.0.1", resolve));

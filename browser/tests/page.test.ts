@@ -6,9 +6,11 @@ import { test } from "node:test";
 
 import type { Page } from "puppeteer-core";
 
+import { FreezeMeter } from "../demo/freeze_meter.js";
 import { Backend, packageDirectory, startServer } from "../demo/server.js";
 import type { Frame } from "../src/index.js";
 import { Cluster, program } from "./cluster.js";
+import { startFixture } from "./player.js";
 import { createDirectory, launchBrowser, openPage, waitUntil } from "./support.js";
 
 function readText(page: Page, id: string): Promise<string> {
@@ -84,6 +86,74 @@ test("plays_the_page_at_the_size_of_a_phone", async (context) => {
 
   await page.tap("#ride");
   await waitUntil("library serves the player", async () => (await readText(page, "site")) === "● library");
+});
+
+test("tells_the_player_of_its_session_its_freezes_and_a_failed_login", async (context) => {
+  const { cluster, browser, url } = await startFixture(context, {
+    sites: [0, 150].map((eastM) => ({ eastM, northM: 0 })),
+    link: { oneWayDelayMs: 1, lossRatio: 0 },
+    videoSettings: 'codec = "inter"',
+  });
+  const issueSession = cluster.backend.issueSession.bind(cluster.backend);
+  let firstIssueTimeMs = Infinity;
+  const issueMock = context.mock.method(cluster.backend, "issueSession");
+  issueMock.mock.mockImplementationOnce((...options: string[]) => {
+    firstIssueTimeMs = Date.now();
+    return issueSession(...options, "--lifetime", "3");
+  });
+  const page = await openPage(browser, url, { width: 320, height: 568 });
+  await page.waitForSelector("#notice", { hidden: true });
+  const [sessionId = "", accountId = ""] = await Promise.all(
+    ["session", "account"].map(async (id) => (await readText(page, id)).replace(/\D/g, "")),
+  );
+  await waitUntil("the account's timeline has the session", async () =>
+    (await cluster.backend.runCommand("timeline", "--account", accountId)).includes(` ${sessionId} `),
+  );
+  for (const viewport of [
+    { width: 568, height: 320 },
+    { width: 320, height: 568 },
+  ]) {
+    await page.setViewport(viewport);
+    const clippedIds = await page.$$eval("h1, #site, dl div, button, footer", (elements) =>
+      elements
+        .filter((element) => {
+          const box = element.getBoundingClientRect();
+          return element.scrollWidth > element.clientWidth || box.right > innerWidth || box.bottom > innerHeight;
+        })
+        .map((element) => element.textContent),
+    );
+    assert.deepEqual(clippedIds, []);
+  }
+
+  await waitUntil("the first token has expired", () => Promise.resolve(Date.now() > firstIssueTimeMs + 5000));
+  await cluster.killEdge(0);
+  await waitUntil("s1 serves the player", async () => (await readText(page, "site")) === "● s1");
+  await waitUntil("the page shows the freeze", async () => /^(\d{3,} ms|\d+ s)$/.test(await readText(page, "freeze")));
+
+  context.mock.method(console, "error", () => undefined);
+  issueMock.mock.mockImplementation(() => Promise.reject(new Error("Command failed: /secret/path")));
+  await page.reload();
+  await waitUntil("the page has failed", async () => (await readText(page, "ride")) === "Reconnect");
+  assert.equal(await readText(page, "notice"), "Cannot play: the game's server has failed; its log has the cause");
+});
+
+test("measures_freezes_at_any_refresh_rate_and_omits_pauses", () => {
+  for (const rateHz of [30, 60, 90, 144]) {
+    const meter = new FreezeMeter();
+    const play = (startS: number, endS: number, hasFrames: boolean) => {
+      const getTick = (index: number) => Math.floor((60 * index) / rateHz);
+      for (let index = startS * rateHz; index < endS * rateHz; ++index) {
+        meter.recordRefresh((1000 * index) / rateHz, hasFrames && getTick(index) > getTick(index - 1));
+      }
+    };
+    play(0, 1, true);
+    play(20, 21, false);
+    play(21, 22, true);
+    const firstFreezeMaxMs = meter.freezeMaxMs;
+    assert.equal(firstFreezeMaxMs, 0);
+    play(22, 24, false);
+    assert(Math.abs((meter.freezeMaxMs ?? 0) - 2000) < 20);
+  }
 });
 
 test("plays_the_packed_package_outside_the_checkout", async (context) => {

@@ -12,8 +12,10 @@ void print_timeline(const nlohmann::json& timeline) {
     const auto get_text = [&](const char* key) { return event[key].get<std::string>(); };
     const auto unix_time = std::chrono::round<Duration>(std::chrono::duration<double>(event["unix_s"].get<double>()));
     const double freeze_s = event.value("freeze", 0.0);
+    const char* bound = event.contains("is_lower_bound") ? "at least " : "";
     rows.push_back(make_row(format_event_time(unix_time), get_text("session_id"), get_text("kind"), get_text("servers"),
-                            freeze_s > 0 ? fmt::format("{:.0f} ms", 1000 * freeze_s) : "-", get_text("details")));
+                            freeze_s > 0 ? fmt::format("{}{:.0f} ms", bound, 1000 * freeze_s) : "-",
+                            get_text("details")));
   }
   print_table(rows);
   // Scripts expect only the table on standard output.

@@ -40,6 +40,7 @@ class Client::Implementation {
     if (const TimePoint due_time = std::max(deadline, std::exchange(wakeup_time, now));
         now - silence_timeout > due_time) {
       context.session.record_suspension(due_time, now);
+      context.reports.record_suspension(due_time, now);
     }
   }
 

@@ -1,5 +1,6 @@
 #include "client/freeze_classifier.h"
 
+#include "client/sites/probe_scheduler.h"
 #include "client/sites/state_age.h"
 
 namespace twinrender {
@@ -36,6 +37,9 @@ bool FreezeClassifier::record_refresh(TimePoint display_time, const Stream* sour
   if (displayed_tick_ == 0) {
     return false;
   }
+  if (display_time - std::exchange(display_time_, display_time) > recovery_deadline && previous_tick != 0) {
+    resume_time_ = display_time;
+  }
   const Tick due_tick = timeline_.get_due_tick(display_time);
   const bool is_new_tick_due = std::exchange(due_tick_, due_tick) < due_tick;
   const std::uint64_t correction_count = timeline_.get_correction_count();
@@ -43,7 +47,8 @@ bool FreezeClassifier::record_refresh(TimePoint display_time, const Stream* sour
   // A display that is faster than the ticks has refreshes at which no frame is due.
   if (!frame_tick && (is_new_tick_due || is_corrected)) {
     if (!std::exchange(is_frozen_, true)) {
-      evidence_ = {.is_feed_late = is_corrected,
+      evidence_ = {.follows_pause = display_time < resume_time_ + attempt_timeout,
+                   .is_feed_late = is_corrected,
                    .first_epoch = source != nullptr ? source->get_stream_epoch() : StreamEpoch{}};
     }
     ++evidence_.missed_count;
@@ -86,6 +91,10 @@ Freeze FreezeClassifier::get_freeze() const {
   const bool is_client_late = 2 * evidence_.undecoded_count > evidence_.missed_count;
   // Neither its earlier load nor the delay of its replacement has then caused the freeze.
   const bool is_source_lost = evidence_.is_source_silent && evidence_.is_source_replaced;
+  if (evidence_.follows_pause && evidence_.missed_count <= count_ticks(recovery_deadline)) {
+    // The client has lost its instance, its decoder's reference or its clock's phase by its own pause.
+    return {FreezeCause::client_late, evidence_.missed_count};
+  }
   if (evidence_.is_feed_late) {
     freeze.cause = FreezeCause::feed;
   } else if (evidence_.has_edge_failed && (is_source_lost || (!is_client_late && !evidence_.is_edge_late))) {

@@ -27,6 +27,7 @@ class FreezeClassifier {
     /// The missed refreshes whose frame had arrived, and lacked its reference or waited for the decoder.
     std::uint32_t blocked_count = 0;
     std::uint32_t undecoded_count = 0;
+    bool follows_pause = false;  ///< It has started just after resume_time_.
     bool is_feed_late = false;
     bool is_edge_late = false;
     bool has_edge_failed = false;
@@ -41,6 +42,9 @@ class FreezeClassifier {
   const PresentationTimeline& timeline_;
   Tick displayed_tick_ = 0;
   Tick due_tick_ = 0;
+  TimePoint display_time_;
+  /// Of the first refresh after the application had last been hidden or suspended.
+  TimePoint resume_time_ = distant_past;
   std::uint64_t correction_count_ = 0;
   bool is_frozen_ = false;
   Evidence evidence_;

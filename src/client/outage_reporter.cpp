@@ -77,7 +77,10 @@ void OutageReporter::record_path(TimePoint time, Duration round_trip) {
 }
 
 void OutageReporter::record_refresh(TimePoint now, bool has_new_frame) {
-  refresh_time_ = now;
+  if (now - std::exchange(refresh_time_, now) > evidence_lifetime) {
+    // A display that resumes lacks its first frames for reasons of its own pause.
+    report_time_ = now;
+  }
   if (has_new_frame) {
     if (std::exchange(reported_reason_, std::nullopt)) {
       context_.events.push(FramesResumed{now - frame_time_.value_or(now)});

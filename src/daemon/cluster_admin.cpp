@@ -326,6 +326,9 @@ EdgeReplies ClusterAdmin::query_edges(std::span<const EdgeConfig> edges, const C
   // Only the edges that have answered can occupy a thread.
   return query_in_parallel<EdgeStatus>(edges, [&](const EdgeConfig& edge) {
     const auto index = static_cast<std::size_t>(&edge - edges.data());
+    if (edge.has_drained && !replies[index].has_connected) {
+      throw NodeUnavailableError("the edge has drained and exited, and stays listed while it has a table");
+    }
     if (edge.is_discovered) {
       if (nonce_replies[index].status == unauthorized_status && edge.heartbeat) {
         return describe_edge_without_nonce(edge, command != nullptr);

@@ -64,6 +64,8 @@ struct EdgeConfig : NodeConfig {
   bool is_discovered = false;
   /// Of a discovered edge, unless it is older than heartbeat_timeout.
   std::shared_ptr<const EdgeHeartbeat> heartbeat;
+  /// Its last heartbeat announced its exit after a drain.
+  bool has_drained = false;
 };
 
 struct ClusterConfig {

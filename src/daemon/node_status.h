@@ -56,6 +56,8 @@ struct LogicStatus {
   /// The sessions whose edge has lost its lease, and that have not recovered. The edge of a device that is
   /// switched off ends its instance, so that session does not count.
   std::uint64_t orphaned_session_count = 0;
+  /// The sessions without an instance. A node of 0.6.0 does not state it.
+  std::optional<std::uint64_t> detached_session_count;
   std::uint64_t timeline_memory_bytes = 0;
   /// The key with which the backend API issues credentials. The fingerprint is empty without either.
   std::uint32_t issuing_key_id = 0;

@@ -90,7 +90,9 @@ std::pair<LogicReplies, EventBatch> ClusterMonitor::query_logic_nodes(TimePoint 
   if (std::optional<LogicStatus> leader = find_leader(replies)) {
     directory_ = std::move(leader->sites);
   }
-  std::erase_if(heartbeats_, [&](const auto& entry) { return !is_discoverable(entry.second, directory_); });
+  std::erase_if(heartbeats_, [&](const auto& entry) {
+    return entry.second.age == Duration::max() && !is_discoverable(entry.second, directory_);
+  });
   return {std::move(replies), event_tail_.merge_replies(tails)};
 }
 
@@ -99,7 +101,7 @@ EdgeReplies ClusterMonitor::query_edges(const ClusterConfig& config, TimePoint d
   for (std::size_t index = 0; index < replies.size(); ++index) {
     const EdgeConfig& edge = config.edges[index];
     if (const auto entry = heartbeats_.find(edge.settings.site.id);
-        entry != heartbeats_.end() && entry->second.age < heartbeat_timeout) {
+        entry != heartbeats_.end() && entry->second.age < heartbeat_timeout && !edge.has_drained) {
       replies[index].status = convert_to_status(entry->second.heartbeat);
     } else {
       edge_poller_.start_query(get_node_key(edge),

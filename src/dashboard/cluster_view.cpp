@@ -14,10 +14,11 @@ constexpr std::size_t history_sample_count_max = 300;
 /// Covers the time from a session's recovery until its freeze appears in a reply.
 constexpr double freeze_report_delay_s = 10;
 
-json describe_site(const SiteDescriptor& site, const NodeReply<EdgeStatus>& reply) {
+json describe_site(const EdgeConfig& edge, const NodeReply<EdgeStatus>& reply) {
+  const SiteDescriptor& site = edge.settings.site;
   json result{{"id", site.id}, {"latitude", site.position.latitude}, {"longitude", site.position.longitude}};
   if (!reply.status) {
-    result.update({{"state", "unreachable"}, {"error", reply.error}});
+    result.update({{"state", edge.has_drained ? "drained" : "unreachable"}, {"error", reply.error}});
     return result;
   }
   const EdgeStatistics& statistics = reply.status->statistics;
@@ -37,7 +38,7 @@ json describe_site(const SiteDescriptor& site, const NodeReply<EdgeStatus>& repl
 json describe_sites(const ClusterConfig& config, const EdgeReplies& replies) {
   json sites = json::array();
   for (std::size_t index = 0; index < replies.size(); ++index) {
-    sites.push_back(describe_site(config.edges[index].settings.site, replies[index]));
+    sites.push_back(describe_site(config.edges[index], replies[index]));
   }
   return sites;
 }
@@ -86,10 +87,15 @@ ClusterView::HistorySample ClusterView::count_sessions(const std::optional<Logic
                                                        const ClusterConfig& config, const EdgeReplies& replies) {
   HistorySample sample{.has_leader = leader.has_value()};
   std::uint64_t served_count = 0;
+  std::uint64_t stalled_count = 0;
   bool has_unreachable_lease_owner = false;
   for (std::size_t index = 0; index < replies.size(); ++index) {
     const std::optional<EdgeStatus>& status = replies[index].status;
+    if (!status && config.edges[index].has_drained) {
+      continue;
+    }
     if (status) {
+      stalled_count += status->statistics.stalled_session_count;
       sample.refused_player_count =
           std::max<std::uint64_t>(sample.refused_player_count, status->statistics.refused_player_count);
       served_count += status->count_sessions() -
@@ -106,8 +112,14 @@ ClusterView::HistorySample ClusterView::count_sessions(const std::optional<Logic
     }
   }
   if (leader) {
-    const std::uint64_t missing_count =
+    // The edges' counts are of different times, so a session that moves or joins is in none or in two of them.
+    std::uint64_t missing_count =
         std::max<std::uint64_t>(leader->statistics.session_count, served_count) - served_count;
+    if (leader->detached_session_count && !has_unreachable_lease_owner) {
+      missing_count =
+          std::min(missing_count, *leader->detached_session_count + leader->orphaned_session_count + stalled_count);
+    }
+    served_count = leader->statistics.session_count - missing_count;
     // An edge without a feed does not learn that its players have recovered elsewhere.
     sample.frozen_session_count = std::min(sample.frozen_session_count, missing_count);
     sample.unserved_session_count = missing_count - sample.frozen_session_count;

@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "creatures/entities.h"
+#include "support/known_issue.h"
 #include "support/scene_script.h"
 
 namespace twinrender::creatures {
@@ -54,6 +55,14 @@ TEST_F(RulesTest, tap_misses_creature_behind_the_player) {
   const EntityId creature_id = open_sessions_near_creature(1);
   world.apply_input(1, game.encode_tap(south));
   EXPECT_EQ(world.find_entity(creature_id)->kind, creature_kind);
+}
+
+TEST_F(RulesTest, known_issue_tap_misses_creature_30_degrees_aside) {
+  const EntityId creature_id = open_sessions_near_creature(1600);
+  for (const int degrees : {30, 330}) {
+    world.apply_input(1, game.encode_tap({.yaw = static_cast<std::uint16_t>(degrees * 65536 / 360)}));
+  }
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(world.find_entity(creature_id)->kind, creature_kind));
 }
 
 TEST_F(RulesTest, tap_misses_distant_creature) {

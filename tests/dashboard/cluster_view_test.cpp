@@ -147,6 +147,34 @@ TEST(ClusterView, a_failure_explains_only_the_sessions_that_the_edge_may_have_ha
   EXPECT_EQ(count_lost_sessions({.logic_nodes = config.logic_nodes}), 3) << "after the edge's removal";
 }
 
+TEST(ClusterView, counts_of_different_times_lose_and_add_no_session) {
+  ClusterConfig config{.logic_nodes = {{{}, 1}}, .edges = {{{}, {.site = {.id = "a"}}}, {{}, {.site = {.id = "b"}}}}};
+  LogicStatus leader{
+      .id = 1, .statistics = {.session_count = 10}, .leased_site_ids = {"a", "b"}, .detached_session_count = 0};
+  leader.consensus.is_ready_leader = true;
+  const auto make_reply = [](std::uint32_t instance_count) {
+    return NodeReply<EdgeStatus>{EdgeStatus{.statistics = {.feed_lag = 1ms, .instance_count = instance_count}}};
+  };
+  const auto get_view = [&](const EdgeReplies& replies) {
+    return ClusterView().update_view(1, config, {{leader}}, replies, {});
+  };
+  for (const std::uint32_t instance_count : {3, 7}) {
+    const json sample = get_view({make_reply(5), make_reply(instance_count)})["history"][0];
+    EXPECT_EQ(sample["session_count"], 10);
+    EXPECT_EQ(sample["unserved_session_count"], 0);
+  }
+  leader.detached_session_count = 1;
+  EXPECT_EQ(get_view({make_reply(5), make_reply(3)})["history"][0]["unserved_session_count"], 1);
+
+  leader.detached_session_count = 0;
+  EXPECT_EQ(get_view({make_reply(5), {}})["history"][0]["lost_session_count"], 5);
+  config.edges[1].has_drained = true;
+  const json view = get_view({make_reply(5), {}});
+  EXPECT_EQ(view["history"][0]["lost_session_count"], 0);
+  EXPECT_EQ(view["history"][0]["has_unreachable_edge"], false);
+  EXPECT_EQ(view["sites"][1]["state"], "drained");
+}
+
 TEST_F(ClusterViewTest, marks_the_samples_that_may_lack_events) {
   EXPECT_FALSE(update_view(status)["history"].back()["has_lost_reports"]);
   batch.has_gap = true;

@@ -262,6 +262,18 @@ TEST_F(OutageEventTest, an_application_that_asks_for_no_frame) {
   }
   record_event(client.poll_event().value());
   EXPECT_THAT(events, ElementsAre("no_refresh"));
+
+  // A display that resumes has time for its first frame, as after a hidden tab.
+  Bytes pixels(get_creatures_game().get_profile().frame_format.get_frame_size());
+  for (TimePoint now(3s); now < TimePoint(4s); now += tick_period) {
+    std::ignore = client.get_frame(now, now, pixels);
+    client.handle_timeout(now);
+    if (const std::optional<ClientEvent> event = client.poll_event()) {
+      EXPECT_GT(now, TimePoint(3500ms));
+      record_event(*event);
+    }
+  }
+  EXPECT_THAT(events, ElementsAre("no_refresh", "no_reply"));
 }
 
 }  // namespace

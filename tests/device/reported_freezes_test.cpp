@@ -79,6 +79,26 @@ TEST_F(ReportedFreezes, a_restore_counts_once_until_the_next_client_has_a_frame)
   EXPECT_THAT(take_missed_counts(cluster), match_gap("restore", gap));
 }
 
+TEST_F(ReportedFreezes, a_suspension_is_neither_a_failed_edge_nor_a_recovery) {
+  cluster.advance_time(3s);
+  take_missed_counts(cluster);
+  cluster.get_player("p1").suspend(19s);
+  cluster.advance_time(24s);
+  std::vector<std::string_view> names;
+  for (const SessionEvent& event : take_new_events(cluster.get_sites()[0]->get_node())) {
+    const auto& [attempt, freeze] = std::tie(event.report.attempt, event.report.freeze);
+    names.push_back(attempt ? get_name(attempt->kind) : get_name(freeze.value().cause));
+  }
+  EXPECT_THAT(names, ElementsAre("client_late", "join"));
+
+  cluster.get_sites()[0]->crash();
+  cluster.advance_time(4s);
+  const std::vector<SessionEvent> events = take_new_events(cluster.get_sites()[1]->get_node());
+  ASSERT_EQ(events.size(), 2);
+  EXPECT_EQ(events[0].report.freeze.value().cause, FreezeCause::edge_failed);
+  EXPECT_EQ(events[1].report.attempt.value().kind, AttemptKind::recovery);
+}
+
 TEST(ReportedFreeze, of_a_dead_edge_beside_a_full_one_is_not_the_network) {
   Scenario scenario = create_street(2, 12);
   scenario.sites[1].max_sessions = 1;

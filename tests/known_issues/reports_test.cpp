@@ -83,23 +83,6 @@ TEST(FalseReports, timeline_has_the_length_of_a_freeze_at_30_hz) {
   EXPECT_KNOWN_FAILURE(EXPECT_NEAR(freeze_s, 3, 0.5));
 }
 
-TEST(FalseReports, timeline_has_the_length_of_a_freeze_of_80_s) {
-  ASSERT_NEAR(measure_reported_freeze_s(40s), 40, 2);
-  const double freeze_s = measure_reported_freeze_s(80s);
-  ASSERT_GT(freeze_s, 40);
-  EXPECT_KNOWN_FAILURE(EXPECT_NEAR(freeze_s, 80, 2));
-}
-
-TEST(FalseReports, timeline_does_not_blame_the_edge_for_a_suspension) {
-  const auto describe_suspension = [](Duration duration) {
-    return describe_longest_freeze([=](SimulatedCluster& cluster) { cluster.get_player("p1").suspend(duration); },
-                                   duration);
-  };
-  ASSERT_NE(describe_suspension(1s).at("cause"), "edge_failed");
-  const nlohmann::json freeze = describe_suspension(19s);
-  EXPECT_KNOWN_FAILURE(EXPECT_NE(freeze.at("cause"), "edge_failed"));
-}
-
 TEST(FalseReports, timeline_does_not_blame_the_network_for_a_deleted_key) {
   const auto delete_key = [](SimulatedCluster& cluster) {
     EdgeNode& edge = cluster.get_site("s1").get_node();

@@ -86,6 +86,15 @@ TEST_F(SessionExpiry, a_session_is_orphaned_until_it_leaves_its_failed_edge) {
   EXPECT_EQ(sessions.count_orphaned_sessions({restarted_boot_id}), 0U);
 }
 
+TEST_F(SessionExpiry, a_session_is_detached_while_it_has_no_instance) {
+  const SessionTable& sessions = state.get_sessions();
+  EXPECT_EQ(sessions.count_detached_sessions(), 1U);
+  apply_commands({AttachCommand{served_session_id, 2, 1, restarted_boot_id}, DetachCommand{served_session_id, 1}});
+  EXPECT_EQ(sessions.count_detached_sessions(), 1U);
+  apply_commands({DetachCommand{served_session_id, 2}});
+  EXPECT_EQ(sessions.count_detached_sessions(), 2U);
+}
+
 TEST_F(SessionExpiry, ignores_disconnected_edges_in_entries_of_version_7) {
   for (std::uint64_t index = 0; index < session_timeout_entry_count + 2 * expiry_slice_count; ++index) {
     state.apply_entry({.version = 7, .tick = state.get_tick() + 1, .clock_epoch = 1});

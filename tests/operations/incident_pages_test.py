@@ -111,6 +111,20 @@ class FailingEdgePagesTest(PageFixture, ProcessFixture):
         self.assertEqual(self.get_texts(".tile.success"), [])
         self.assertNotEqual(self.evaluate_on_element(".series.text", "getComputedStyle(element).stroke"), "none")
 
+    def test_dashboard_and_status_tell_drains_from_crashes(self) -> None:
+        self.start_cluster([1])
+        self.open_page(self.start_dashboard()[1])
+        self.wait_for_service(self.start_players())
+        self.wait_for_players("a")
+        self.processes["a"].terminate()
+        self.wait_for_text("#error.warning", "Drained and exited: a.")
+        self.wait_for_text("#sites td", "has drained and exited")
+        self.assertIn("has drained and exited", self.run_command("status", expected_statuses=(1,)))
+        self.assertRegex(self.get_texts(".tile")[0], "now0.*up to 0 players")
+
+        self.start_command("drain", "b")
+        self.wait_for_text("#error.failure", "Nobody can join")
+
     def test_dashboard_and_status_show_refused_joins(self) -> None:
         self.site_ids = ["a"]
         self.start_cluster([1])

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "daemon/telemetry/event_json.h"
 #include "support/session_events.h"
 #include "support/simulated_street.h"
 
@@ -135,6 +136,23 @@ TEST_F(ReportDelivery, a_player_who_leaves_during_a_freeze_reports_it) {
   cluster.get_player("p1").leave();
   cluster.advance_time(1s);
   EXPECT_EQ(take_freezes("s1", 20).size(), 1);
+}
+
+TEST(ReportedFreeze, of_over_60_s_is_a_lower_bound) {
+  for (const Duration duration : {40s, 80s}) {
+    Scenario scenario = create_street(1, 120);
+    add_player(scenario, 0, 0);
+    SimulatedCluster cluster(scenario, get_tiny_game(), {.state_check_interval = ticks_per_second});
+    cluster.advance_time(3s);
+    cluster.get_player("p1").cut_radio(duration);
+    cluster.advance_time(duration + 5s);
+    const std::vector<SessionEvent> events = take_new_events(cluster.get_site("s1").get_node());
+    const auto event = std::ranges::find_if(events, [](const auto& other) { return other.report.freeze.has_value(); });
+    ASSERT_NE(event, events.end());
+    const nlohmann::json fields = describe_event(*event);
+    EXPECT_NEAR(fields.at("freeze"), to_seconds(std::min(duration, reported_freeze_max)), 2);
+    EXPECT_EQ(fields.contains("is_lower_bound"), duration > reported_freeze_max);
+  }
 }
 
 }  // namespace

@@ -10,10 +10,18 @@ constexpr Duration merged_freeze_max = 400ms;
 
 }  // namespace
 
-void ReportQueue::report_attempt(TimePoint start_time, const AttemptSummary& summary, Stream* source) {
+void ReportQueue::report_attempt(TimePoint start_time, AttemptSummary summary, Stream* source) {
+  if (summary.kind == AttemptKind::recovery && summary.reason == AttemptReason::source_silent &&
+      start_time >= resume_time_ && start_time < resume_time_ + recovery_deadline) {
+    summary.kind = AttemptKind::join;
+    summary.reason = AttemptReason::first_instance;
+    summary.source_site_id.clear();
+    summary.freeze = {};
+  }
   report_merged_freezes(source);
   // A session's last attempts are reported as it closes, when no timeout follows.
-  if (const auto message = add_report({.start_time = start_time.time_since_epoch(), .attempt = summary}, source)) {
+  if (const auto message =
+          add_report({.start_time = start_time.time_since_epoch(), .attempt = std::move(summary)}, source)) {
     source->send_repeatedly(*message);
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/sites/probe_scheduler.h"
 #include "client/transport/stream.h"
 
 namespace twinrender {
@@ -8,8 +9,9 @@ namespace twinrender {
 /// until a logic node has stored it, so neither a lost datagram nor an edge's failure loses one.
 class ReportQueue {
  public:
-  /// In these four, source may be null.
-  void report_attempt(TimePoint start_time, const AttemptSummary& summary, Stream* source);
+  /// In these four, source may be null. The replacement of an instance that has expired during the application's
+  /// suspension is reported as a join, since no server has failed.
+  void report_attempt(TimePoint start_time, AttemptSummary summary, Stream* source);
   /// Call it before record_frame() for the frame that ends freeze. Short freezes with the cause edge_late are merged
   /// into one report per second, since a report for each would add to the overload that causes them.
   void report_freeze(TimePoint end_time, const Freeze& freeze, Stream* source);
@@ -23,6 +25,10 @@ class ReportQueue {
     if (!pending_.empty() && source != nullptr) {
       repeat_reports(now, *source);
     }
+  }
+  /// The client has not run from start_time to end_time.
+  void record_suspension(TimePoint start_time, TimePoint end_time) {
+    resume_time_ = end_time - start_time > recovery_deadline ? end_time : resume_time_;
   }
   /// Call it for each displayed frame.
   void record_frame(const Stream& source) {
@@ -59,6 +65,7 @@ class ReportQueue {
   std::string displayed_site_id_;
   std::optional<SessionReport> merged_freezes_;
   TimePoint merge_end_time_ = distant_past;
+  TimePoint resume_time_ = distant_past;  ///< The end of the latest suspension of over recovery_deadline.
 };
 
 }  // namespace twinrender

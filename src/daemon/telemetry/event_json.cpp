@@ -15,6 +15,9 @@ nlohmann::json describe_event(const SessionEvent& event) {
               {"missed_refresh_count", report.freeze->missed_refresh_count},
               {"freeze", to_seconds(get_tick_duration(report.freeze->missed_refresh_count))},
               {"frozen_site_id", report.frozen_site_id}};
+    if (report.freeze->missed_refresh_count >= count_ticks(reported_freeze_max)) {
+      fields["is_lower_bound"] = true;
+    }
     if (report.merged_freeze_count > 0) {
       fields["freeze_count"] = std::uint64_t{report.merged_freeze_count} + 1;
     }

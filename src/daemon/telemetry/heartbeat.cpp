@@ -97,8 +97,10 @@ bool is_discoverable(const StoredHeartbeat& stored, const SiteList& directory) {
 
 void add_discovered_edges(const Heartbeats& heartbeats, const SiteList& directory, ClusterConfig& config) {
   absl::flat_hash_set<std::string> configured_ids;
-  for (const EdgeConfig& edge : config.edges) {
+  for (EdgeConfig& edge : config.edges) {
     configured_ids.insert(edge.settings.site.id);
+    const auto entry = heartbeats.find(edge.settings.site.id);
+    edge.has_drained = entry != heartbeats.end() && entry->second.heartbeat.is_leaving;
   }
   for (const auto& [site_id, stored] : heartbeats) {
     if (!configured_ids.contains(site_id) && is_discoverable(stored, directory)) {

@@ -23,7 +23,7 @@ using Heartbeats = std::map<std::string, StoredHeartbeat>;
 void merge_heartbeats(const HeartbeatReply& reply, Heartbeats& heartbeats);
 /// True if the edge still sends heartbeats, or is in directory, which is in ascending id order.
 [[nodiscard]] bool is_discoverable(const StoredHeartbeat& stored, const SiteList& directory);
-/// Appends the discoverable edges that config lacks.
+/// Appends the discoverable edges that config lacks, and sets EdgeConfig::has_drained of the others.
 void add_discovered_edges(const Heartbeats& heartbeats, const SiteList& directory, ClusterConfig& config);
 
 }  // namespace twinrender

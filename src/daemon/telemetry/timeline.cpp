@@ -24,7 +24,7 @@ std::string_view explain_cause(FreezeCause cause) {
     case FreezeCause::reference_lost:
       return "frames could not be decoded after a loss";
     case FreezeCause::client_late:
-      return "the device decoded late";
+      return "the device decoded late, or its application had been hidden or suspended";
     case FreezeCause::edge_failed:
       return "the server stopped delivering frames";
     case FreezeCause::restore:

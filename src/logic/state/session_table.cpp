@@ -33,6 +33,7 @@ void SessionTable::set_instances(Session& session, std::span<const Instance> ins
   for (const Instance& instance : session.instances) {
     instances_by_edge_.erase({instance.boot_id, session.id, instance.epoch});
   }
+  attached_session_count_ -= session.instances.empty() ? 0 : 1;
   session.instances.assign(instances.begin(), instances.end());
   index_instances(session);
 }
@@ -44,6 +45,7 @@ void SessionTable::set_incarnation_numbers(IncarnationNumber number) {
 }
 
 void SessionTable::index_instances(const Session& session) {
+  attached_session_count_ += session.instances.empty() ? 0 : 1;
   for (const Instance& instance : session.instances) {
     instances_by_edge_.emplace(instance.boot_id, session.id, instance.epoch);
   }

@@ -89,6 +89,8 @@ class SessionTable {
   /// Returns the number of sessions whose oldest instance, the displayed one, is on none of live_boot_ids.
   [[nodiscard]] std::size_t count_orphaned_sessions(const absl::btree_set<BootId>& live_boot_ids) const;
   [[nodiscard]] std::size_t get_session_count() const { return sessions_.get_records().size(); }
+  /// Returns the number of sessions without an instance.
+  [[nodiscard]] std::size_t count_detached_sessions() const { return get_session_count() - attached_session_count_; }
   [[nodiscard]] std::size_t get_instance_count() const { return instances_by_edge_.size(); }
 
   void save(WireWriter& writer) const;
@@ -116,6 +118,7 @@ class SessionTable {
 
   absl::flat_hash_map<SessionId, Tick> closing_ticks_;
   absl::btree_set<std::tuple<BootId, SessionId, StreamEpoch>> instances_by_edge_;
+  std::size_t attached_session_count_ = 0;
 };
 
 }  // namespace twinrender
