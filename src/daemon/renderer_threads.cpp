@@ -105,7 +105,12 @@ class RendererThreads::Thread final : public RendererExecutor {
       driver.run_step(step);
       if (const TimePoint now = Clock::now(); driver.is_awaiting_publication() || now >= child_search_time) {
         child_search_time = now + ChildProcessMeter::search_interval;
-        children.find_processes(list_thread_children());
+        if (std::vector<pid_t> child_ids = list_thread_children();
+            child_ids.empty() || driver.is_awaiting_publication()) {
+          children.find_processes(std::move(child_ids));
+        } else {
+          children.start_search([child_ids] { return child_ids; });
+        }
       }
       const MeasuredUsage usage{children.read_cpu_time(), children.get_memory_bytes()};
       change_state([&] {

@@ -120,52 +120,92 @@ std::vector<pid_t> list_process_group(pid_t leader_id) {
 }
 
 void ChildProcessMeter::find_processes(std::vector<pid_t> root_ids) {
-  const Duration previous_cpu_time = read_cpu_time();
-  cpu_times_.clear();
-  exited_cpu_time_ = unaccounted_cpu_time_;
-  memory_bytes_ = 0;
+  if (pending_result_.valid()) {
+    apply_result(pending_result_.get());
+  }
+  apply_result(search_processes(std::move(root_ids), shared_memories_));
+}
+
+void ChildProcessMeter::start_search(std::function<std::vector<pid_t>()> list_root_ids) {
+  if (pending_result_.valid()) {
+    return;
+  }
+  try {
+    pending_result_ =
+        std::async(std::launch::async, [list_root_ids = std::move(list_root_ids), memories = shared_memories_] {
+          return search_processes(list_root_ids(), memories);
+        });
+  } catch (const std::system_error&) {
+    // The system has refused a thread, so the last result stays until the next search.
+    return;
+  }
+}
+
+ChildProcessMeter::SearchResult ChildProcessMeter::search_processes(std::vector<pid_t> root_ids,
+                                                                    SharedMemories shared_memories) {
+  SearchResult result{.shared_memories = std::move(shared_memories)};
   bool has_forked_process = false;
   for (std::vector<pid_t> process_ids = std::move(root_ids); !process_ids.empty();) {
     const pid_t process_id = process_ids.back();
     process_ids.pop_back();
-    if (cpu_times_.try_emplace(process_id).second) {
+    if (result.cpu_times.try_emplace(process_id).second) {
       const ProcessStatus status = read_process_status(process_id);
       has_forked_process |= status.is_forked_without_exec;
-      exited_cpu_time_ += status.reaped_cpu_time;
-      memory_bytes_ += read_private_bytes(process_id);
+      result.reaped_cpu_time += status.reaped_cpu_time;
+      result.memory_bytes += read_private_bytes(process_id);
       for (const fs::path& task_directory : list_directory(fmt::format("/proc/{}/task", process_id))) {
         append_children(task_directory, process_ids);
       }
     }
   }
-  std::erase_if(shared_memories_,
-                [&](const auto& entry) { return !has_forked_process || !cpu_times_.contains(entry.first); });
+  std::erase_if(result.shared_memories,
+                [&](const auto& entry) { return !has_forked_process || !result.cpu_times.contains(entry.first); });
   if (has_forked_process) {
-    update_shared_memories();
+    update_shared_memories(result);
   }
-  for (const auto& [process_id, memory] : shared_memories_) {
-    memory_bytes_ -= std::min(memory_bytes_, memory.bytes);
+  for (const auto& [process_id, memory] : result.shared_memories) {
+    result.memory_bytes -= std::min(result.memory_bytes, memory.bytes);
   }
-  const Duration missing_cpu_time = std::max(previous_cpu_time - read_cpu_time(), Duration{});
-  unaccounted_cpu_time_ += missing_cpu_time;
-  exited_cpu_time_ += missing_cpu_time;
+  return result;
 }
 
-void ChildProcessMeter::update_shared_memories() {
+void ChildProcessMeter::update_shared_memories(SearchResult& result) {
   const Clock::time_point now = Clock::now();
-  const auto oldest =
-      std::ranges::min_element(shared_memories_, {}, [](const auto& entry) { return entry.second.read_time; });
-  if (oldest != shared_memories_.end() && now - oldest->second.read_time >= shared_memory_interval) {
-    shared_memories_.erase(oldest);
+  SharedMemories& memories = result.shared_memories;
+  const auto oldest = std::ranges::min_element(memories, {}, [](const auto& entry) { return entry.second.read_time; });
+  if (oldest != memories.end() && now - oldest->second.read_time >= shared_memory_interval) {
+    memories.erase(oldest);
   }
-  for (const auto& [process_id, cpu_time] : cpu_times_) {
-    if (!shared_memories_.contains(process_id)) {
-      shared_memories_[process_id] = {read_shared_bytes(process_id), now};
+  for (const auto& [process_id, cpu_time] : result.cpu_times) {
+    if (!memories.contains(process_id)) {
+      memories[process_id] = {read_shared_bytes(process_id), now};
     }
   }
 }
 
+void ChildProcessMeter::apply_result(SearchResult result) {
+  const Duration previous_cpu_time = sum_cpu_times();
+  // A process that has exited since the search is in no parent's reaped time yet.
+  for (auto& [process_id, cpu_time] : result.cpu_times) {
+    cpu_time = cpu_times_[process_id];
+  }
+  cpu_times_ = std::move(result.cpu_times);
+  shared_memories_ = std::move(result.shared_memories);
+  memory_bytes_ = result.memory_bytes;
+  exited_cpu_time_ = unaccounted_cpu_time_ + result.reaped_cpu_time;
+  const Duration missing_cpu_time = std::max(previous_cpu_time - sum_cpu_times(), Duration{});
+  unaccounted_cpu_time_ += missing_cpu_time;
+  exited_cpu_time_ += missing_cpu_time;
+}
+
 Duration ChildProcessMeter::read_cpu_time() {
+  if (pending_result_.valid() && pending_result_.wait_for(Duration{}) == std::future_status::ready) {
+    apply_result(pending_result_.get());
+  }
+  return sum_cpu_times();
+}
+
+Duration ChildProcessMeter::sum_cpu_times() {
   Duration total_time = exited_cpu_time_;
   for (auto& [process_id, cpu_time] : cpu_times_) {
     if (clockid_t clock_id{}; clock_getcpuclockid(process_id, &clock_id) == 0) {

@@ -186,7 +186,8 @@ class EngineRenderer final : public AsyncRenderer {
       if (now >= next_report_time) {
         next_report_time = now + supervision_interval;
         if (now >= next_search_time_) {
-          find_processes();
+          next_search_time_ = now + ChildProcessMeter::search_interval;
+          meter_.start_search([leader_id = processes_.get_process_id()] { return list_process_group(leader_id); });
         }
         report_usage();
       }
@@ -214,7 +215,7 @@ class EngineRenderer final : public AsyncRenderer {
   std::optional<std::string> handle_reply(const EngineReply& reply, std::span<const Cue> cues) {
     std::unique_lock lock(mutex_);
     if (reply.type == EngineReplyType::ready && !flags_) {
-      find_processes();
+      meter_.find_processes(list_process_group(processes_.get_process_id()));
       report_usage();
       flags_ = reply.flags;
       restart_timeout();
@@ -267,11 +268,6 @@ class EngineRenderer final : public AsyncRenderer {
 
   [[nodiscard]] std::optional<std::string> describe_exit() const {
     return processes_.wait_for_exit(exit_status_timeout).value_or("closed its connection");
-  }
-
-  void find_processes() {
-    next_search_time_ = Clock::now() + ChildProcessMeter::search_interval;
-    meter_.find_processes(list_process_group(processes_.get_process_id()));
   }
 
   void report_usage() {

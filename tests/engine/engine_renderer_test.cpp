@@ -321,6 +321,30 @@ TEST_F(EngineRendererTest, the_usage_includes_descendants_that_have_exited_befor
   listener.wait_for_usage(900ms, 0);
 }
 
+TEST_F(EngineRendererTest, the_thread_that_delivers_frames_does_not_search_for_processes) {
+  const auto count_supervisor_reads = [] {
+    std::uint64_t read_count = 0;
+    // The threads that it starts have its name too, and come later.
+    for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+      if (std::string word; std::ifstream(task.path() / "comm") >> word && word == "supervisor") {
+        std::ifstream file(task.path() / "io");
+        while (file >> word && word != "syscr:") {
+        }
+        file >> read_count;
+        break;
+      }
+    }
+    return read_count;
+  };
+  start_command({"sh", "-c", R"((sleep 1; exec "$0" use_resources) & exec "$0" echo)", SCRIPTED_ENGINE_PATH});
+  const std::uint64_t read_count = count_supervisor_reads();
+  if (read_count == 0) {
+    GTEST_SKIP() << "the kernel has no I/O accounting";
+  }
+  listener.wait_for_usage(0ms, std::uint64_t{64} << 20U);
+  EXPECT_EQ(count_supervisor_reads(), read_count);
+}
+
 TEST(ChildProcessMeter, counts_the_pages_that_forked_processes_share_once) {
   constexpr std::size_t shared_size = std::size_t{64} << 20U;
   void* const pages = mmap(nullptr, shared_size, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
