@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "client/playout/loss_protection.h"
-#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -65,7 +64,7 @@ TEST_F(Playout, a_distant_site_on_the_reference_link_gets_parity_instead_of_lead
   EXPECT_EQ(plan.protection.parity_count, 1);
 }
 
-TEST_F(Playout, known_issue_large_frames_without_resends_get_enough_parity_in_the_first_second_at_1_percent_loss) {
+TEST_F(Playout, large_frames_without_resends_get_enough_parity_in_the_first_second_at_1_percent_loss) {
   conditions.round_trip = 33ms;
   LinkEstimator estimator;
   const auto get_parity_count_after = [&](Duration duration) {
@@ -79,7 +78,7 @@ TEST_F(Playout, known_issue_large_frames_without_resends_get_enough_parity_in_th
   };
   const int first_parity_count = get_parity_count_after(750ms);
   ASSERT_EQ(get_parity_count_after(20s), 2);
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(first_parity_count, 2));
+  EXPECT_EQ(first_parity_count, 2);
 }
 
 TEST_F(Playout, a_long_path_keeps_the_base_slack_and_gets_all_of_it_near_a_handover) {

@@ -53,8 +53,9 @@ LossProtection plan_protection(const ClientTuning& tuning, const PlayoutConditio
   const Duration resend_time =
       std::max(overdue_time, link.has_recent_queue ? tick_period : Duration{}) + conditions.round_trip;
   // The pacing rate includes resends, so they cannot prolong a queue.
+  const bool is_resend_in_time = timing.pose_lead - conditions.round_trip >= resend_time;
   const bool should_resend =
-      tuning.is_retransmission_enabled && link.is_settled && timing.pose_lead - conditions.round_trip >= resend_time &&
+      tuning.is_retransmission_enabled && link.is_settled && is_resend_in_time &&
       (budget.pacing_kbit_per_s > 0 || budget.spare_shard_count > conditions.stream_count * link.data_shard_count);
 
   int parity_count = 0;
@@ -62,7 +63,11 @@ LossProtection plan_protection(const ClientTuning& tuning, const PlayoutConditio
     parity_count = get_parity_count(link.data_shard_count, clean_loss_share, residual_share);
   } else if (!should_resend || timing.slack < resend_time + std::max(lateness, 2 * link.jitter) || has_bursts ||
              link.data_shard_count * loss_share >= lossy_loss_share) {
-    parity_count = get_parity_count(link.data_shard_count, loss_share,
+    // Where only parity can repair a frame, a link counts as lossy until it has been measured.
+    const double prior_share = is_resend_in_time || conditions.is_edge_busy
+                                   ? 0
+                                   : link.loss_share + link.unmeasured_loss_weight * lossy_loss_share;
+    parity_count = get_parity_count(link.data_shard_count, std::max(loss_share, prior_share),
                                     (conditions.is_near_handover ? handover_residual_share : residual_share) *
                                         (should_resend ? resend_gain : 1) * (has_second_renderings ? resend_gain : 1));
     parity_count = std::max(parity_count, has_second_renderings ? 0 : 1);

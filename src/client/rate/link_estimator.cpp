@@ -154,6 +154,7 @@ const LinkEstimate& LinkEstimator::update_estimate(TimePoint now) {
                                                  : delayed_frame_count_ > 1;
   estimate_.needs_pairs = !estimate_.is_congested() && (!estimate_.is_settled || is_sample_due);
   recent_burst_count_ = now - burst_time_ < evidence_lifetime ? recent_burst_count_ : 0;
+  estimate_.unmeasured_loss_weight = 1 - loss_weight_;
   estimate_.time_since_loss = now - loss_time_;
   estimate_.time_since_burst = now - burst_time_;
   estimate_.has_loss_bursts = recent_burst_count_ > 0;

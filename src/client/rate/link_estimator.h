@@ -38,6 +38,8 @@ struct LinkEstimate {
 
   /// A burst counts as one loss, since parity is weak against it.
   double loss_share = 0;
+  /// The weight in loss_share, a moving average, that its initial value of 0 still has.
+  double unmeasured_loss_weight = 0;
   Duration time_since_loss = Duration::max();
   Duration time_since_burst = Duration::max();
   /// Several datagrams have recently been lost in one tick, and more often than two streams do in one blackout.
