@@ -86,8 +86,8 @@ a second parity datagram for 3.5 s on a clean link.
 The samples are small. The two remaining gaps had no log of losses. They are probably of frames that were requested before their size was known, and so with the parity of one datagram. 19 of the 70 also missed
 one refresh among their first three frames, which is untraced. 100 simulated joins with `inter` and frames of 6.7 kB had no such gap without the prior.
 
-**The prior is not in the product.** With it, `LimitedServer.does_not_oscillate_under_a_lasting_link_limit` had 87 handovers against its limit of 80, and that was not traced.
-`Playout.known_issue_*` states the missing parity.
+With that prior on every path, `LimitedServer.does_not_oscillate_under_a_lasting_link_limit` had 87 handovers against its limit of 80, and that was not traced.
+It [now applies](bugs/client/parity-of-first-frames.md) only where no resend is in time.
 
 ## After a suspension
 
