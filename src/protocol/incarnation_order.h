@@ -3,6 +3,7 @@
 #pragma once
 
 #include <bit>
+#include <optional>
 
 #include "protocol/incarnation.h"
 #include "protocol/tick_clock.h"
@@ -71,11 +72,13 @@ inline constexpr std::uint64_t random_count = (incarnation_id_stride - 1) / (age
 
 /// The clock stops between two epochs, so only ids of one epoch compare by their connects. An id from after
 /// current_tick belongs to a restored history or to an earlier release, and is no successor. own_request_tick is
-/// exact, whereas the tick in own_id is lowered by the rounding error of its age.
+/// exact, whereas the tick in own_id is lowered by the rounding error of its age. Ids up to imported_tick are of
+/// another cluster, whose epochs have unrelated numbers.
 [[nodiscard]] constexpr bool is_successor(IncarnationId other_id, IncarnationId own_id, Tick own_request_tick,
-                                          Tick current_tick) {
+                                          Tick current_tick, std::optional<Tick> imported_tick = std::nullopt) {
   using namespace incarnation_digits;
-  const bool is_same_epoch = get_age_and_epoch(other_id) % epoch_count == get_age_and_epoch(own_id) % epoch_count;
+  const bool is_same_epoch = get_age_and_epoch(other_id) % epoch_count == get_age_and_epoch(own_id) % epoch_count &&
+                             !(imported_tick && get_request_tick(other_id) <= *imported_tick);
   return get_request_tick(other_id) <= current_tick &&
          (is_same_epoch ? get_connect_tick(other_id) > get_connect_tick(own_id)
                         : get_request_tick(other_id) > own_request_tick);

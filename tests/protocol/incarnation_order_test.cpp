@@ -22,6 +22,12 @@ TEST(IncarnationOrder, follows_the_connects_in_one_epoch_and_the_requests_across
   EXPECT_FALSE(is_successor(holder_id, create_incarnation_id(2000, 1, 5000, 0x800), 2000, 2000));
 }
 
+TEST(IncarnationOrder, a_holder_from_the_backup_of_another_cluster_is_no_successor) {
+  const IncarnationId own_id = create_incarnation_id(2000, 1, 1500, 0x100);
+  EXPECT_FALSE(is_successor(create_incarnation_id(1000, 1, 0, 0x100), own_id, 2000, 2000, 1900));
+  EXPECT_TRUE(is_successor(create_incarnation_id(1950, 1, 0, 0x100), own_id, 2000, 2000, 1900));
+}
+
 TEST(IncarnationOrder, a_holder_from_before_an_outage_of_any_length_is_no_successor) {
   const IncarnationId holder_id = create_incarnation_id(9990, 1, 0, 0x700);
   for (TickCount age = 0; age < 3600 * ticks_per_second; age += 1 + age / 50) {

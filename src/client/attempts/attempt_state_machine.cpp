@@ -619,7 +619,7 @@ bool AttemptStateMachine::try_resume(TimePoint now, const std::optional<ResumeHi
     return false;
   }
   if (is_successor(hint->incarnation_id, context_.incarnation_id, first_request_tick_,
-                   context_.timeline.get_current_tick(now))) {
+                   context_.timeline.get_current_tick(now), context_.session.find_imported_tick())) {
     return try_expire(now, AttemptReason::session_replaced);
   }
   replaced_incarnation_id_ = hint->incarnation_id;

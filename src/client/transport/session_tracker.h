@@ -42,6 +42,13 @@ class SessionTracker {
     }
   }
 
+  /// Returns the tick of the last restore's backup, if that was of another cluster.
+  [[nodiscard]] std::optional<Tick> find_imported_tick() const {
+    const bool is_imported =
+        history_id_.backup_cluster_id != 0 && history_id_.backup_cluster_id != history_id_.cluster_id;
+    return is_imported ? std::optional(history_id_.backup_tick) : std::nullopt;
+  }
+
   /// Call it for each handshake that could renew the session. Returns true at intervals while no stream does that.
   [[nodiscard]] bool try_start_renewal(TimePoint now) {
     const bool is_due = now >= renewal_time_;
