@@ -1,3 +1,5 @@
+#include <thread>
+
 #include <fmt/format.h>
 
 #include "cli/config_option.h"
@@ -12,14 +14,34 @@
 namespace twinrender {
 namespace {
 
+/// Outlasts the reconnection of an edge that has read its renewed certificate.
+constexpr Duration edge_return_timeout = 10s;
+constexpr Duration discovery_interval = 100ms;
+
+/// While certificates are expired, the logic nodes may have no heartbeats, so the directory's edges are unknown until
+/// they return by themselves.
+void wait_for_first_edge(const ClusterConfig& file_config) {
+  const ClusterAdmin admin(file_config);
+  const TimePoint deadline = std::chrono::steady_clock::now() + edge_return_timeout;
+  while (admin.discover_edges().edges.empty() && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(discovery_interval);
+  }
+}
+
 /// Throws AdminError unless every node that is not down reloads, and then has a certificate that is valid until
 /// expiry_min_unix_s and the same token keys.
-void reload_nodes(const ClusterConfig& file_config, std::int64_t expiry_min_unix_s) {
+void reload_nodes(const ClusterConfig& file_config, std::int64_t expiry_min_unix_s, bool may_wait = true) {
   const ClusterConfig config = ClusterAdmin(file_config).discover_edges();
   const ClusterAdmin admin(config);
   LogicReplies logic_replies = admin.query_logic_nodes(&AdminClient::reload_keys);
   EdgeReplies edge_replies = admin.query_edges(&AdminClient::reload_keys);
   admin.complete_replies(logic_replies, edge_replies);
+  if (may_wait && config.edges.empty() && !edge_replies.empty() &&
+      edge_replies.front().failure == QueryFailure::unavailable) {
+    wait_for_first_edge(file_config);
+    reload_nodes(file_config, expiry_min_unix_s, /*may_wait=*/false);
+    return;
+  }
   std::vector<std::string> errors;
   std::int64_t first_expiry_unix_s = std::numeric_limits<std::int64_t>::max();
   const auto check_nodes = [&](const auto& nodes, const auto& replies) {

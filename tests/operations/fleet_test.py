@@ -57,6 +57,11 @@ class FleetTest(ProcessFixture):
     def test_an_edge_without_a_feed_reads_the_renewal_of_its_expired_certificate(self) -> None:
         self.site_ids = []
         self.start_cluster([1])
+        self.start_edge("a")
+        wait_until(self.list_directory_ids)
+        # The restarted logic node has the edge in its directory, and no heartbeat.
+        self.kill_processes(1, self.site_ids.pop())
+        self.start_ready_nodes(1)
         for arguments in ("pkey -in edge.key -pubout -out edge.pub",
                           "x509 -new -subj /CN=edge -force_pubkey edge.pub -days -1 -CA authority.pem "
                           "-CAkey authority.key -out edge.pem"):
