@@ -182,7 +182,9 @@ std::string describe_outage(const ClusterConfig& config, const LogicReplies& log
   };
   const auto has_answered = [](const auto& reply) { return reply.status.has_value(); };
   const auto lacks_renderers = [](const NodeReply<EdgeStatus>& reply) {
-    return reply.status && have_renderers_failed(reply.status->statistics);
+    return reply.status &&
+           std::ranges::count(reply.status->conditions, "renderers_loading", &NodeCondition::code) > 0 &&
+           have_renderers_failed(reply.status->statistics);
   };
   if (std::ranges::none_of(edge_replies, has_feed) && is_feed_unused(logic_replies)) {
     return "Play has stopped: no edge is connected to the logic tier. Start the edges, or check their network.";

@@ -319,7 +319,7 @@ std::string describe_blocked_workers(const EdgeStatus& status) {
 }
 
 std::string describe_first_renderer_loads(const EdgeStatus& status) {
-  if (have_renderers_failed(status.statistics)) {
+  if (status.statistics.is_awaiting_renderers && have_renderers_failed(status.statistics)) {
     return "no renderer starts, so the edge serves nobody. The events renderer_failed in its log have the cause. It "
            "keeps trying, and is ready once a start succeeds";
   }
@@ -431,8 +431,7 @@ void log_condition_changes(NodeConditions conditions, NodeConditions& logged_con
 }
 
 bool have_renderers_failed(const EdgeStatistics& statistics) {
-  return statistics.is_awaiting_renderers && statistics.renderer_failure_count > 0 &&
-         statistics.ready_renderer_count == 0;
+  return statistics.renderer_failure_count > 0 && statistics.ready_renderer_count == 0;
 }
 
 std::string describe_site_conflict(const EdgeStatus& status) {

@@ -33,7 +33,7 @@ struct ConditionType {
 /// Logs the differences from logged_conditions, and then replaces them.
 void log_condition_changes(NodeConditions conditions, NodeConditions& logged_conditions, EventLog& log);
 
-/// Returns whether the edge has no renderer, because their starts fail.
+/// Returns whether failed starts explain the condition renderers_loading.
 [[nodiscard]] bool have_renderers_failed(const EdgeStatistics& statistics);
 
 /// Names the addresses of this edge and of the one that holds its site.

@@ -2,6 +2,7 @@
 
 #include "daemon/cluster_admin.h"
 #include "daemon/node_conditions.h"
+#include "daemon/status_json.h"
 #include "runtime/address_text.h"
 
 namespace twinrender {
@@ -73,6 +74,11 @@ TEST(Outage, names_the_renderers_if_no_edge_can_start_one) {
   loading.statistics.is_awaiting_renderers = true;
   EdgeStatus failing = loading;
   failing.statistics.renderer_failure_count = 1;
+  // The commands see only what the admin API carries.
+  for (EdgeStatus* status : {&loading, &failing}) {
+    status->conditions = list_conditions(*status);
+    *status = nlohmann::json(*status).get<EdgeStatus>();
+  }
   EXPECT_EQ(describe_outage({}, {{leader}}, {{loading}, {failing}}), "");
   EXPECT_NE(describe_outage({}, {{leader}}, {{failing}, {failing}}).find("start a renderer"), std::string::npos);
 }
