@@ -126,12 +126,13 @@ class Replica {
     scene.content_version = profile.content_version_max;
     scene.eyes = eyes;
     scene.account_id = state_->get_backend().logins.get_account(session_id);
-    RecordSet records;
+    std::vector<SharedRecordPointer> shared_records;
     if (scene.account_id != 0) {
       for (const StoredRecord& record : state_->get_backend().records.list_records(scene.account_id)) {
-        records.store_record(record.key, *record.data);
+        shared_records.push_back(create_shared_record(record.key, *record.data));
       }
     }
+    const RecordSet records(std::move(shared_records));
     scene.records = records.get_records();
     scene.records_hash = records.get_digest();
     return renderer.render_frame(scene, is_twin_ ? 0xFF : 0);
