@@ -126,7 +126,8 @@ function describeIncident() {
       : sample.has_unreachable_edge && "No open session depends on them.",
     sample.refused_player_count > 0 &&
       `Joins are refused: at least ${formatNumber(sample.refused_player_count)} players find the nearby servers full.`,
-    describeMatchingServers((site) => site.state === "drained", (ids) => `Drained and exited: ${ids}.`),
+    describeMatchingServers((site) => site.state === "drained",
+      (ids) => `Drained and exited: ${ids}. Start each again, or delete its table from the configuration.`),
   ];
   const isFailure = fullDrain || lostCount + sample.refused_player_count > 0;
   return [sentences.filter(Boolean).join(" "), isFailure ? "failure" : "warning"];
@@ -296,7 +297,7 @@ function drawSites() {
       description: `${describeServers(servers)}; ${instanceCount} instances`,
     };
   }), cluster.flows, [
-    { label: "a server drains", color: "muted" }, { label: "is slow", color: "warning" },
+    { label: "a server drains or has drained", color: "muted" }, { label: "is slow", color: "warning" },
     { label: "is not ready or unreachable (✕: all)", color: "failure" },
     ...player ? [{ label: "demo player", color: "text" }] : []]);
   drawPlayerMarker();

@@ -26,6 +26,10 @@ class AdminError : public std::runtime_error {
 class NodeUnavailableError : public AdminError {
  public:
   using AdminError::AdminError;
+
+  [[nodiscard]] std::string describe_with_remedy() const {
+    return std::string(what()) + ". Start the node if it has stopped; its log has the cause";
+  }
 };
 
 /// It applies to connecting and to the reply. A paused process accepts connections and never replies.

@@ -38,9 +38,7 @@ std::vector<NodeReply<Status>> query_in_parallel(const auto& nodes, const auto& 
         try {
           replies[index].status = query(nodes[index]);
         } catch (const NodeUnavailableError& error) {
-          replies[index] = {
-              .error = fmt::format("{}. Start the node if it has stopped; its log has the cause", error.what()),
-              .failure = QueryFailure::unavailable};
+          replies[index] = {.error = error.describe_with_remedy(), .failure = QueryFailure::unavailable};
         } catch (const std::runtime_error& error) {
           replies[index].error = error.what();
         }

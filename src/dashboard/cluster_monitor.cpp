@@ -68,9 +68,13 @@ std::pair<LogicReplies, EventBatch> ClusterMonitor::query_logic_nodes(TimePoint 
   for (const LogicConfig& node : cluster_->config.logic_nodes) {
     logic_poller_.start_query(
         get_node_key(node), [cluster = cluster_, &node, start = event_tail_.get_position(node.id)] {
-          LogicStatus status = cluster->admin.query_logic_node(node, /*is_brief=*/true);
-          const AdminClient client = cluster->admin.create_client(node);
-          return LogicTelemetry{std::move(status), client.get_heartbeats(), client.read_timeline_tail(start)};
+          try {
+            LogicStatus status = cluster->admin.query_logic_node(node, /*is_brief=*/true);
+            const AdminClient client = cluster->admin.create_client(node);
+            return LogicTelemetry{std::move(status), client.get_heartbeats(), client.read_timeline_tail(start)};
+          } catch (const NodeUnavailableError& error) {
+            throw AdminError(error.describe_with_remedy());
+          }
         });
   }
   logic_poller_.remove_unused_nodes();

@@ -124,6 +124,9 @@ class FailingEdgePagesTest(PageFixture, ProcessFixture):
 
         self.start_command("drain", "b")
         self.wait_for_text("#error.failure", "Nobody can join")
+        self.kill_processes("b", 1)
+        for table in ("#sites", "#logic"):
+            self.wait_for_text(f"{table} td", "Start the node if it has stopped")
 
     def test_dashboard_and_status_show_refused_joins(self) -> None:
         self.site_ids = ["a"]
