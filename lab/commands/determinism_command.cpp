@@ -32,14 +32,14 @@ bool has_checksums(const std::filesystem::path& path, const ChecksumList& checks
 }
 
 /// An existing file may be the only record of another build's checksums.
-void write_output(const ChecksumList& checksums, const DeterminismArguments& arguments) {
+void write_output(const DeterminismResult& result, const DeterminismArguments& arguments) {
   const std::filesystem::path& path = arguments.output_path;
-  if (!arguments.is_forced && is_regular_file(path) && file_size(path) > 0 && !has_checksums(path, checksums)) {
+  if (!arguments.is_forced && is_regular_file(path) && file_size(path) > 0 && !has_checksums(path, result.checksums)) {
     throw InputError(fmt::format(
         "{}: the file does not hold this run's checksums; check it with --compare, or replace it with --force",
         path.string()));
   }
-  write_checksums(checksums, path);
+  write_checksums(result.checksums, path, result.versions);
 }
 
 std::filesystem::path create_temporary_picture() {
@@ -83,7 +83,14 @@ int run_determinism_check(const Game& game, const DeterminismArguments& argument
   settings.codec_name = arguments.codec_name.value_or(scenario.codec_name);
   check_edge_start(settings, game);
   const DeterminismResult result = check_determinism(game, scenario, arguments.rendered_player_count);
-  const auto divergence = result.divergence ? result.divergence : find_divergence(result.checksums, reference);
+  // A build that adds a version must still compute the reference's versions alike.
+  const GameVersions reference_versions =
+      has_reference ? read_game_versions(arguments.reference_path) : result.versions;
+  const ChecksumList comparable =
+      reference_versions == result.versions || result.divergence
+          ? result.checksums
+          : check_determinism(game, scenario, arguments.rendered_player_count, reference_versions).checksums;
+  const auto divergence = result.divergence ? result.divergence : find_divergence(comparable, reference);
   if (divergence) {
     fmt::print(
         "{} diverged at tick {} {}\n", divergence->part, divergence->tick,
@@ -93,7 +100,7 @@ int run_determinism_check(const Game& game, const DeterminismArguments& argument
     report_frame_difference(*result.frame_difference, arguments.picture_path);
   }
   if (!arguments.output_path.empty()) {
-    write_output(result.checksums, arguments);
+    write_output(result, arguments);
   }
   if (divergence) {
     return 1;

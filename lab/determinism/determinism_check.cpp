@@ -39,17 +39,16 @@ std::uint64_t apply_tick(LogicState& state, const TickInput& input, RulesVersion
 }
 
 /// The logic states and the renderers of one machine. The twin differs in everything that a game must not depend on.
-/// The rendered state has the newest rules throughout. If the game has earlier ones, a second state starts with the
-/// oldest, and migrates in the middle of the scenario.
 class Replica {
  public:
-  Replica(const Game& game, const Scenario& scenario, bool is_twin)
+  Replica(const Game& game, const Scenario& scenario, const GameVersions& versions, bool is_twin)
       : game_(game),
         scenario_(scenario),
+        versions_(versions),
         is_twin_(is_twin),
         rules_(game.get_logic()),
         state_(create_state()),
-        migrating_state_(rules_.get_previous_rules() != nullptr ? create_state() : nullptr) {}
+        migrating_state_(versions.rules_version_min < versions.rules_version ? create_state() : nullptr) {}
 
   /// Returns the frames of each tick, one for each eye in stereo. That of a session that is not open has no pixels.
   std::vector<std::vector<MaskedFrame>> run_batch(std::span<const TickInput> batch) {
@@ -63,12 +62,12 @@ class Replica {
     }
     for (const TickInput& input : batch) {
       TickChecksums tick{extend_hash(hash_bytes(input.commands), hash_bytes(encode_message(input.poses))),
-                         apply_tick(*state_, input, rules_.get_rules_version())};
+                         apply_tick(*state_, input, versions_.rules_version)};
       if (migrating_state_) {
         const bool is_migrated = 2 * static_cast<double>(input.tick) > scenario_.duration_s * ticks_per_second;
         tick.state = extend_hash(
-            tick.state, apply_tick(*migrating_state_, input,
-                                   is_migrated ? rules_.get_rules_version() : state_->get_rules_version_min()));
+            tick.state,
+            apply_tick(*migrating_state_, input, is_migrated ? versions_.rules_version : versions_.rules_version_min));
       }
       std::vector<MaskedFrame>& tick_frames = frames.emplace_back();
       for (std::size_t index = 0; index < input.poses.size(); ++index) {
@@ -123,7 +122,7 @@ class Replica {
     }
     BlockingRenderer& renderer = renderers_.try_emplace(session_id, game_).first->second;
     Scene scene{state_->get_tick(), state_->get_tick(), pose, avatar, entities};
-    scene.content_version = profile.content_version_max;
+    scene.content_version = versions_.content_version;
     scene.eyes = eyes;
     scene.account_id = state_->get_backend().logins.get_account(session_id);
     std::vector<SharedRecordPointer> shared_records;
@@ -140,6 +139,7 @@ class Replica {
 
   const Game& game_;
   const Scenario& scenario_;
+  GameVersions versions_;
   bool is_twin_;
   RecordingRules rules_;
   std::unique_ptr<LogicState> state_;
@@ -168,20 +168,40 @@ std::optional<FrameDifference> find_first_difference(const FrameFormat& format,
   return std::nullopt;
 }
 
+GameVersions resolve_versions(const Game& game, const std::optional<GameVersions>& versions) {
+  const RulesChain chain(game.get_logic());
+  const GameProfile& profile = game.get_profile();
+  if (!versions) {
+    return {chain.get_version_min(), chain.get_version_max(), profile.content_version_max};
+  }
+  for (const std::uint32_t version : {versions->rules_version_min, versions->rules_version}) {
+    if (chain.find_rules(version) == nullptr) {
+      throw InputError(fmt::format("the other run had rules_version={}, which this build lacks", version));
+    }
+  }
+  if (versions->content_version < profile.content_version_min ||
+      versions->content_version > profile.content_version_max) {
+    throw InputError(
+        fmt::format("the other run had content_version={}, which this build lacks", versions->content_version));
+  }
+  return *versions;
+}
+
 }  // namespace
 
-DeterminismResult check_determinism(const Game& game, const Scenario& scenario, std::size_t rendered_player_count) {
+DeterminismResult check_determinism(const Game& game, const Scenario& scenario, std::size_t rendered_player_count,
+                                    std::optional<GameVersions> versions) {
+  DeterminismResult result{.versions = resolve_versions(game, versions)};
   check_stereo_support(scenario, game);
   InputStream stream(scenario, game, rendered_player_count);
-  Replica source(game, scenario, false);
-  Replica twin(game, scenario, true);
+  Replica source(game, scenario, result.versions, false);
+  Replica twin(game, scenario, result.versions, true);
   const FrameFormat& format = game.get_profile().frame_format;
   const std::size_t tick_size = std::min(rendered_player_count, scenario.players.size()) *
                                 (scenario.stereo_percent > 0 ? eye_count : 1) *
                                 (format.get_frame_size() + format.get_luma_size());
   const std::size_t batch_tick_count =
       std::clamp<std::size_t>(batch_size_max / (tick_size + 1), 1, batch_tick_count_max);
-  DeterminismResult result;
   for (std::vector<TickInput> batch;
        !result.divergence && !(batch = generate_batch(stream, batch_tick_count)).empty();) {
     const auto source_frames = source.run_batch(batch);
@@ -213,15 +233,29 @@ std::optional<Divergence> find_divergence(const ChecksumList& first, const Check
                                                                                                : "frames"};
 }
 
-void write_checksums(const ChecksumList& checksums, const std::filesystem::path& path) {
+void write_checksums(const ChecksumList& checksums, const std::filesystem::path& path, const GameVersions& versions) {
   std::ofstream file(path);
-  file << file_header << '\n';
+  file << fmt::format("{} rules {} {} content {}\n", file_header, versions.rules_version_min, versions.rules_version,
+                      versions.content_version);
   for (api::Tick tick = 0; const TickChecksums& row : checksums) {
     file << fmt::format("{} {:016x} {:016x} {:016x}\n", ++tick, row.inputs, row.state, row.frames);
   }
   if (!file.flush()) {
     throw InputError(fmt::format("{}: cannot write the file", path.string()));
   }
+}
+
+GameVersions read_game_versions(const std::filesystem::path& path) {
+  std::string line;
+  std::getline(std::ifstream(path), line);
+  std::istringstream fields(line.substr(std::min(line.size(), file_header.size())));
+  GameVersions versions;
+  // A file of release 0.6.0 states none.
+  if (std::string name; fields >> name && !(fields >> versions.rules_version_min >> versions.rules_version >> name >>
+                                            versions.content_version)) {
+    throw InputError(fmt::format("{}:1: expected two rules versions and a content version", path.string()));
+  }
+  return versions;
 }
 
 ChecksumList read_checksums(const std::filesystem::path& path) {

@@ -26,7 +26,17 @@ struct Divergence {
   bool operator==(const Divergence&) const = default;
 };
 
+/// What a run plays. If rules_version_min is below rules_version, a second state migrates from it halfway.
+struct GameVersions {
+  std::uint32_t rules_version_min = 1;
+  std::uint32_t rules_version = 1;
+  std::uint32_t content_version = 1;
+
+  bool operator==(const GameVersions&) const = default;
+};
+
 struct DeterminismResult {
+  GameVersions versions;
   ChecksumList checksums;  ///< Of the first replica. It ends soon after a divergence.
   std::optional<Divergence> divergence;
   std::optional<FrameDifference> frame_difference;  ///< Set if the divergence is in "frames".
@@ -34,15 +44,19 @@ struct DeterminismResult {
   std::vector<std::string_view> uncalled_function_names;  ///< Of the newest rules.
 };
 
-/// Plays scenario on two replicas of the game, which render the first rendered_player_count players.
-/// Throws InputError if a renderer or a migration fails, or a payload is too large.
+/// Plays scenario on two replicas of the game, which render the first rendered_player_count players. The default
+/// versions are the game's newest, and its oldest rules.
+/// Throws InputError if the game lacks one of versions, a renderer or a migration fails, or a payload is too large.
 [[nodiscard]] DeterminismResult check_determinism(const Game& game, const Scenario& scenario,
-                                                  std::size_t rendered_player_count);
+                                                  std::size_t rendered_player_count,
+                                                  std::optional<GameVersions> versions = std::nullopt);
 /// Compares the ticks that both lists hold.
 [[nodiscard]] std::optional<Divergence> find_divergence(const ChecksumList& first, const ChecksumList& second);
 
-/// Both throw InputError with the path and cause.
-void write_checksums(const ChecksumList& checksums, const std::filesystem::path& path);
+/// These throw InputError with the path and cause.
+void write_checksums(const ChecksumList& checksums, const std::filesystem::path& path,
+                     const GameVersions& versions = {});
+[[nodiscard]] GameVersions read_game_versions(const std::filesystem::path& path);
 [[nodiscard]] ChecksumList read_checksums(const std::filesystem::path& path);
 
 }  // namespace twinrender

@@ -18,6 +18,9 @@ using httplib::Request;
 using httplib::Response;
 using nlohmann::ordered_json;
 
+/// Each request occupies a thread until its result is confirmed.
+constexpr std::size_t thread_count = 48;
+constexpr std::size_t poll_count_max = thread_count / 3;
 /// A poll waits in parts of this length, and ends after the first one that finds its client gone.
 constexpr Duration poll_part_duration = 50ms;
 constexpr Duration stop_check_interval = 100ms;
@@ -146,11 +149,10 @@ void BackendService::submit_batch(const std::string& body, Response& response) {
 }
 
 void BackendService::read_events(EventQuery query, Response& response) {
-  // Cancelled polls return their slots within this wait.
-  if (!poll_slots_.try_acquire_for(4 * poll_part_duration)) {
+  const absl::Cleanup end_poll = [this] { --poll_count_; };
+  if (++poll_count_ > poll_count_max) {
     throw std::runtime_error(fmt::format("the node is serving {} readers of events already", poll_count_max));
   }
-  const absl::Cleanup end_poll = [this] { poll_slots_.release(); };
   const TimePoint end_time = Clock::now() + query.wait_time;
   EventPage page;
   do {

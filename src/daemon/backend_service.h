@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <mutex>
-#include <semaphore>
 
 #include "daemon/backend_json.h"
 #include "daemon/cluster_config.h"
@@ -26,10 +25,6 @@ class BackendService {
   void reload_certificates();
 
  private:
-  /// Each request occupies a thread until its result is confirmed.
-  static constexpr std::size_t thread_count = 48;
-  static constexpr std::ptrdiff_t poll_count_max = thread_count / 3;
-
   void add_routes(httplib::Server& server);
   /// Passes request to the node, and waits for the reply to its callback.
   template <typename Reply>
@@ -46,7 +41,7 @@ class BackendService {
   LogicNode& node_;
   const Game& game_;
   std::atomic<bool> is_stopping_ = false;
-  std::counting_semaphore<poll_count_max> poll_slots_{poll_count_max};
+  std::atomic<std::size_t> poll_count_ = 0;
   std::mutex mutex_;  ///< Guards the next three.
   TlsContext tls_;
   std::shared_ptr<const LoginDirectory> directory_;

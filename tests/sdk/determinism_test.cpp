@@ -93,6 +93,22 @@ TEST(Determinism, calls_every_function_of_the_newest_rules) {
   }
 }
 
+TEST(Determinism, compares_retained_rules_with_the_checksums_of_the_previous_build) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "checksums";
+  const Scenario scenario = create_plaza_scenario(1, 8, 5);
+  const DeterminismResult previous = check_determinism(MarkerGame(), scenario, 0);
+  write_checksums(previous.checksums, path, previous.versions);
+  CountingRules game;
+  EXPECT_EQ(check_determinism(game, scenario, 0, read_game_versions(path)).checksums, previous.checksums);
+  game.previous.points_per_tap = 2;
+  EXPECT_NE(check_determinism(game, scenario, 0, read_game_versions(path)).checksums, previous.checksums);
+
+  write_checksums({}, path, check_determinism(game, scenario, 0).versions);
+  EXPECT_EQ(read_game_versions(path), (GameVersions{1, 2, 1}));
+  EXPECT_THROW(std::ignore = check_determinism(MarkerGame(), scenario, 0, read_game_versions(path)), InputError);
+}
+
 TEST(Determinism, names_the_functions_that_a_scenario_has_not_called) {
   CountingRules game;
   game.has_previous_rules = false;
