@@ -4,8 +4,8 @@
 
 | Symptom | Cause | Fix | Now |
 | --- | --- | --- | --- |
-| A recovery to a restarted edge took 2.2 s at a round trip of 160 ms, and a NAT's new port froze a page for 950 ms. | A second channel started only after 750 ms and eight datagrams without a reply. | It starts after 130 ms or 1.5 round trips. Above 100 ms of round trip it starts at once if the channel has been idle for 1 s. | A new port costs 266 to 316 ms at 30 ms. The timeout alone left the recovery at 1.8 s. |
-| Firefox doubled an outage of 450 ms. | Its SCTP window was full of lost messages. It skips them at its next timeout, which doubles, or at an acknowledgement, which the gateway sent only for new data. | For 3 s after a stream's last datagram, the gateway repeats its acknowledgement every 40 ms. | Steady frames 28 to 132 ms after outages of 0.2 to 2.5 s, in both browsers. After one of 4 s, Chromium took 99 ms and Firefox 1,008 ms. |
+| A recovery to a restarted edge took 2.2 s at a round trip of 160 ms, and a NAT's new port froze a page for 950 ms. | A second channel started only after 750 ms and eight datagrams without a reply. | It starts after 130 ms or 1.5 round trips. Above 100 ms of round trip it starts at once if the channel has been idle for 1 s. | A new port costs 266 to 316 ms at 30 ms. That recovery takes 1.43 s. The timeout alone left it at 1.8 s. |
+| Firefox doubled an outage of 450 ms. | Its SCTP window was full of lost messages. It skips them at its next timeout, which doubles, or at an acknowledgement, which the gateway sent only for new data. | For 3 s after a stream's last datagram, the gateway repeats its acknowledgement every 40 ms. | Steady frames 28 to 132 ms after outages of 0.2 to 2.5 s, in both browsers. After one of 4 s, Chromium took 99 ms. After 3.4 to 7.9 s, Firefox took 120 to 1,151 ms. |
 | A round trip above 750 ms never joined. | The whole set-up had 3 s. | Each of its steps has 3 s. | It opens up to 1 s, the native client's limit. |
 | A hidden page did not recover from its edge's crash. | Its timers fired once per second, so every probed status had expired at the next step. | A worker's timer runs while the page is hidden. | 413 ms |
 
