@@ -14,6 +14,8 @@ namespace {
 
 /// A frame needs a commit within this time before its display: its prediction, and as much for its delay.
 constexpr double commit_age_max_us = 2 * prediction_tick_count_max * second_us / ticks_per_second;
+/// The tick clock may have stopped since an earlier frame.
+constexpr double origin_age_max_us = 5 * second_us;
 
 struct Voter {
   std::vector<const FaultRecord*> faults;
@@ -82,16 +84,41 @@ bool try_commit(std::map<std::string, Voter>& voters, std::size_t voter_count) {
   return has_quorum;
 }
 
+/// Returns the first run of player that lasts until time_us.
+auto find_run(const PlayerSummary& player, double time_us) {
+  return std::ranges::lower_bound(player.runs, time_us, {},
+                                  [](const FrameRun& run) { return static_cast<double>(run.last_display_us); });
+}
+
+/// Returns when run would display tick 0.
+double get_origin_us(const FrameRun& run) {
+  return static_cast<double>(run.first_display_us) - static_cast<double>(run.first_tick) * second_us / ticks_per_second;
+}
+
+/// Returns the origin of the least delayed run of the last seconds before time_us, or infinity.
+double find_earliest_origin_us(std::span<const PlayerSummary> players, double time_us) {
+  double origin_us = std::numeric_limits<double>::infinity();
+  for (const PlayerSummary& player : players) {
+    for (auto run = find_run(player, time_us - origin_age_max_us);
+         run != player.runs.end() && static_cast<double>(run->first_display_us) <= time_us; ++run) {
+      origin_us = std::min(origin_us, get_origin_us(*run));
+    }
+  }
+  return origin_us;
+}
+
 /// Returns the earliest time for the first commit within interval that a displayed frame proves, if any.
 std::optional<double> find_first_commit_us(std::span<const PlayerSummary> players, const TimeInterval& interval) {
+  const double origin_us = find_earliest_origin_us(players, interval.start_us);
   const double display_min_us = interval.start_us + commit_age_max_us;
   double display_us = interval.end_us;
   for (const PlayerSummary& player : players) {
-    const auto run = std::ranges::lower_bound(player.runs, display_min_us, {}, [](const FrameRun& other) {
-      return static_cast<double>(other.last_display_us);
-    });
-    if (run != player.runs.end()) {
-      display_us = std::min(display_us, std::max(static_cast<double>(run->first_display_us), display_min_us));
+    for (auto run = find_run(player, display_min_us);
+         run != player.runs.end() && static_cast<double>(run->first_display_us) < display_us; ++run) {
+      // A stall of the link can deliver old ticks late.
+      const double proof_us = std::max(static_cast<double>(run->first_display_us),
+                                       display_min_us + std::max(get_origin_us(*run) - origin_us, 0.0));
+      display_us = proof_us <= static_cast<double>(run->last_display_us) ? std::min(display_us, proof_us) : display_us;
     }
   }
   return display_us < interval.end_us ? std::optional(display_us - commit_age_max_us) : std::nullopt;

@@ -239,6 +239,19 @@ std::vector<HistoryCase> get_quorum_cases() {
       create_case("two_of_six_voters", {recovery}, 6, {create_pause("logic:1"), create_pause("logic:4")}),
       create_case("gate_awaits_the_dead_one_of_three_voters", {}, 3,
                   {{"kill", "logic:3", second_us}, {"kill", "logic:2", 7'000'000, 7'010'000}}, 450),
+      {"frames_that_a_stall_has_delayed_prove_no_commit",
+       {},
+       [](TestHistory& test) {
+         test.scenario.logic_voters = 3;
+         test.faults = {{"kill", "logic:3", second_us}, {"kill", "logic:2", 7'000'000, 7'010'000}};
+         test.remove_frames(450, 1000);
+         for (FrameRecord& frame : test.frames) {
+           if (frame.display_us > 7'300'000 && frame.display_us < 8'000'000) {
+             frame.display_us += second_us;
+             *frame.decoded_us += second_us;
+           }
+         }
+       }},
       create_case("frames_prove_that_the_gate_has_not_awaited_the_dead_one_of_three_voters", {recovery}, 3,
                   {{"kill", "logic:3", second_us}, {"kill", "logic:2", 2'000'000, 2'010'000}}),
       create_case("a_later_outage_follows_a_gate_that_frames_disprove", {}, 3,
