@@ -80,7 +80,7 @@ The figures are simulated: the frames per second of six sessions, oldest first, 
 | Each holds back one session, and a released one submits one frame per poll (kept) | 60, 60, 60, 60, 49, 10 | |
 
 The window replaced the pool's count of refused ticks, the immediate frame rate limit for renderers, the limit without a period in `CpuSupply`, and the exception that kept that limit
-from lowering frame rates. A latency that rises beyond a tick without a shared bottleneck looks like a queue, so the newest sessions then lose frames needlessly.
+from lowering frame rates. A latency that rises beyond a tick without a shared bottleneck looks like a queue, until [a probe](bugs/edge/render-latency-taken-for-queue.md) tells them apart.
 
 The window did not replace `EncodingPacer`. With a window per worker in its place, an overloaded worker left 4 of 12 sessions unaffected, at a latency of 32 ms, against 4 to 7 at 12 ms.
 A wrong guess on the way: releasing a session through the queue of completions. Those entries let the newest sessions' frames pass the oldest's, whose latency rose to 44 ms.
@@ -153,7 +153,7 @@ changes on e6bce1fe, with switches that disable them, and before the rule on res
 - The run with 10% is not traced. Limited players still have longer gaps than with 25d9a97: up to 217 to 617 ms against 200 to 350.
 - `herd` no longer collapses, but the script fails four of six runs, three of them for recoveries. The one recovery that we read, in another run, was an arrival's, whose generator is saturated.
 - Simulated, 750 joins beside 100 residents whose frame cost varies by 40% cost those 9.3% of their refreshes before, and 2.1% now. Another sequence of costs gives 0.36%, and none with 100 joins. The likely cause is that
-  handshakes keep half of the CPU time that was spare 150 ms earlier. It is a known issue.
+  handshakes keep half of the CPU time that was spare 150 ms earlier. [It was the smaller one](bugs/edge/joins-admitted-at-dips-of-the-cost.md).
 - A quarter of the CPU time of 70 cheap sessions is 3 ms per period. The edge overruns it, and then stalls for 200 to 300 ms, so no gate can pass. Recoveries are the faster way out, and the
   run in which half of the players waited for a handover missed 12.7%. The script still demands handovers, and fails. Simulated players missed at most 0.05% from 3 s on, and 0.23% at 348cdbee, probably because they now wait
   longer for [a stalling source](starved-servers.md).

@@ -20,7 +20,7 @@ enum class InstanceState : std::uint8_t {
 /// The state of an instance's pooled renderer.
 struct alignas(4) RendererBacklog {
   std::uint8_t in_flight_count = 0;
-  /// The latency for which the client's requests allow. Beyond a tick, a rise of it does not count.
+  /// The latency for which the client's requests allow. Beyond the LatencyFloor, a rise of it does not count.
   std::uint8_t expected_latency_ms = 0;
   bool was_last_frame_late = false;
 };
@@ -40,7 +40,8 @@ struct InstanceRecord {
   TimePoint admission_time;          ///< Starts the first lease.
   std::unique_ptr<const Eyes> eyes;  ///< Null for a mono session.
   bool is_recovery = false;
-  bool is_relayed = false;  ///< Its client is a browser, whose datagrams pass the gateway.
+  bool is_departure = false;  ///< It is the twin of a session whose edge drains or sheds.
+  bool is_relayed = false;    ///< Its client is a browser, whose datagrams pass the gateway.
 
   std::atomic<InstanceState> state = InstanceState::reserved;
   std::atomic<StreamRole> role = StreamRole::replacement;
@@ -53,6 +54,8 @@ struct InstanceRecord {
   std::atomic<std::uint8_t> loss_percent = 0;  ///< See StreamUpdate.
   /// Its client still sends updates, but has decoded no new frame for a while.
   std::atomic<bool> is_stalled = false;
+  /// When its client last confirmed a new frame.
+  std::atomic<TimePoint> confirmation_time = distant_past;
   /// Its client has sent nothing for LeaseDurations::reserved.
   std::atomic<bool> is_silent = false;
   /// Set before the instance ends, if its client has closed the session.
@@ -74,6 +77,8 @@ struct InstanceRecord {
   std::atomic<std::uint32_t> load_delay_ms = 0;
   /// See StreamStatus. It starts at the median of the site.
   std::atomic<std::uint8_t> render_latency_ms = 0;
+  /// See LatencyFloor.
+  std::atomic<std::uint8_t> latency_floor_ms = 0;
   /// These two are the input and the output of assign_frame_credits().
   std::atomic<RendererBacklog> backlog;
   std::atomic<FrameCredit> frame_credit = FrameCredit::unlimited;

@@ -353,6 +353,11 @@ double InstanceTable::compute_median_loss_share() const {
   return *median / 100.0;
 }
 
+bool InstanceTable::has_confirmation_after(TimePoint time) const {
+  return std::ranges::any_of(entries_,
+                             [&](const auto& entry) { return entry.second.record->confirmation_time.load() > time; });
+}
+
 InstanceCounts InstanceTable::count_by_role() const {
   InstanceCounts counts;
   for (const auto& [key, entry] : entries_) {

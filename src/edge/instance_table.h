@@ -84,6 +84,8 @@ class InstanceTable {
   [[nodiscard]] InstanceCounts count_by_role() const;
   /// Returns the loss that most displayed instances reach, or 0 if they are too few to imply a shared cause.
   [[nodiscard]] double compute_median_loss_share() const;
+  /// True if some client has confirmed a new frame after time.
+  [[nodiscard]] bool has_confirmation_after(TimePoint time) const;
 
  private:
   using Key = std::pair<SessionId, StreamEpoch>;

@@ -11,6 +11,8 @@ constexpr Duration refusal_retry_delay = 2s;
 constexpr Duration session_admission_interval = 50ms;
 /// After a feed lag, all instances resume at once.
 constexpr Duration feed_settling_time = 1s;
+/// See LoadSample::has_delivery_stopped.
+constexpr Duration confirmation_timeout = Duration(1s) / lowest_frame_rate + edge_maintenance_interval;
 /// See LoadSample::has_arrival_burst.
 constexpr double arrival_burst_share = 0.05;
 constexpr Duration arrival_time_constant = 500ms;
@@ -216,6 +218,7 @@ const InstanceRecord* SiteAdmission::start_instance(TimePoint now, const Session
   record->is_on_trial = is_trial_running_;
   controller_.extend_trial(now);
   record->is_recovery = request.kind == AttemptKind::recovery;
+  record->is_departure = request.kind == AttemptKind::handover && request.source_pressure == shedding_pressure;
   record->role = request.kind == AttemptKind::handover ? StreamRole::twin : StreamRole::replacement;
   if (site_.renderer_pool != nullptr) {
     site_.renderer_pool->request_renderer(record, request.kind);
@@ -242,6 +245,7 @@ void SiteAdmission::excuse_feed_outage(TimePoint now, LoadSample& sample) {
 
 void SiteAdmission::update_capacity(TimePoint now, LoadSample& sample) {
   sample.has_arrival_burst = recent_arrival_count_ > arrival_burst_share * static_cast<double>(site_.table.get_size());
+  sample.is_full = policy_.get_spare_count(now, AttemptKind::join) == 0;
   recent_arrival_count_ /= 1 + to_seconds(sample.interval) / to_seconds(arrival_time_constant);
   const std::size_t relayed_count = site_.table.count_relayed_instances();
   estimator_.set_instance_counts(relayed_count, site_.table.get_size() - relayed_count);
@@ -284,6 +288,7 @@ void SiteAdmission::regulate_load(TimePoint now, LoadSample sample) {
     estimator_.set_renderer_count_max(site_.renderer_pool->get_renderer_count_max());
   }
   const bool was_link_limited = egress_.get_controller().is_limited();
+  sample.has_delivery_stopped = !table.has_confirmation_after(now - confirmation_timeout);
   egress_.record_sample(now, sample, table.compute_median_loss_share(), limited_instance_count_ > 0);
   // Frame rates follow a probe of the link without delay.
   if (was_link_limited && !egress_.get_controller().is_holding() &&

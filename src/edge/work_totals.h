@@ -92,6 +92,9 @@ struct RendererWork {
   /// The part of HostSample::cpu_time that has loaded, reset or destroyed renderers.
   Duration background_cpu_time{};
   Duration device_time{};
+  /// The further frames that renderers would have completed in their CPU time, if a frame took them only one tick.
+  /// Such a renderer omits them because it is slow alone, so it needs no more time for the full frame rate.
+  double omitted_frame_count = 0;
   bool has_backlog = false;  ///< Sessions have deferred their frames. See assign_frame_credits().
 };
 
@@ -106,6 +109,9 @@ struct LoadSample {
   Duration network_stall_time{};  ///< See FreezeQuorum.
   /// Many instances are new. Their allocations and first frames inflate the cost per frame.
   bool has_arrival_burst = false;
+  /// No client has confirmed a frame for longer than the lowest frame rate explains.
+  bool has_delivery_stopped = false;
+  bool is_full = false;  ///< The edge has no room for a join.
   /// Each worker's part of work.
   std::vector<WorkTotals> worker_work;
   RendererWork renderer_work;

@@ -46,6 +46,30 @@ TEST(EgressBudget, measures_nothing_while_the_edge_stalls) {
   EXPECT_TRUE(std::isinf(estimate_bytes_per_s(sample, 0.5)));
 }
 
+TEST(EgressBudget, repeated_outages_behind_a_standing_queue_leave_no_limit) {
+  EgressBudget budget;
+  TimePoint now{100s};
+  const auto record_samples = [&](const LoadSample& sample, Duration duration) {
+    for (const TimePoint end_time = now + duration; now < end_time; now += sample_interval) {
+      LoadSample copy = sample;
+      budget.record_sample(now, copy, 0, false);
+    }
+  };
+  LoadSample queued_sample{.interval = sample_interval, .work = clean_work, .previous_queued_byte_count = 100'000};
+  queued_sample.host.queued_byte_count = 100'000;
+  queued_sample.work.link_wait_time = sample_interval;
+  queued_sample.worker_work = {queued_sample.work};
+  for (int outage_index = 0; outage_index < 5; ++outage_index) {
+    queued_sample.has_delivery_stopped = false;
+    record_samples(queued_sample, 300ms);
+    ASSERT_TRUE(budget.get_controller().is_limited());
+    queued_sample.has_delivery_stopped = true;
+    record_samples(queued_sample, 2200ms);
+    record_samples({.interval = sample_interval, .work = clean_work}, 5s);
+    EXPECT_FALSE(budget.get_controller().is_limited()) << "outage_index=" << outage_index;
+  }
+}
+
 TEST(EgressBudget, infers_it_from_the_feedback_if_the_kernel_reports_no_drop) {
   EXPECT_NEAR(estimate_bytes_per_s(create_lossy_sample(20, 0), 0.5), 1e6, 1);
 }
@@ -54,6 +78,16 @@ TEST(EgressBudget, finds_a_policer_whose_repairs_stall_the_edge) {
   LoadSample sample = create_lossy_sample(20, 0);
   sample.stall_time = sample_interval / 5;
   EXPECT_NEAR(estimate_bytes_per_s(sample, 0.5), 1e6 / 0.8, 1);
+}
+
+TEST(EgressBudget, a_stall_does_not_raise_the_estimate_of_a_policer) {
+  EgressBudget budget;
+  for (TimePoint now{100s}; now < TimePoint{102s}; now += sample_interval) {
+    LoadSample sample = create_lossy_sample(20, 0);
+    sample.stall_time = now < TimePoint{101s} ? 0ms : 45ms;
+    budget.record_sample(now, sample, 0.5, false);
+  }
+  EXPECT_NEAR(budget.get_pacing_bytes_per_s().value_or(0), 1e6, 1);
 }
 
 TEST(EgressBudget, paces_to_a_policer_but_not_to_a_queue_in_the_socket) {

@@ -261,6 +261,7 @@ TEST_F(LimitedServer, known_issue_keeps_slack_from_a_herd_of_joins_while_empty) 
   add_arrivals(300, 0);
   run_costly_herd();
   RecordProperty("peak_load", std::to_string(peak_load));
+  EXPECT_LE(peak_load, 1) << "joins must not refill the edge at the cost of idle players";
   EXPECT_KNOWN_FAILURE(EXPECT_LE(peak_load, 0.95));
 }
 
@@ -564,14 +565,14 @@ TEST_F(CheapFrames, a_shared_core_leaves_a_fifth_of_the_players_unaffected_while
   check_unaffected_players();
 }
 
-TEST_F(CheapFrames, known_issue_a_waiting_herd_does_not_affect_the_residents_while_the_cost_varies) {
+TEST_F(CheapFrames, a_waiting_herd_does_not_affect_the_residents_while_the_cost_varies) {
   scenario = create_street(1, 25);
   add_players(scenario, 100, 0, 0);
   add_arrivals(750, 0);
   run_until_onset(1s).set_cpu_share(0.22);
   vary_frame_cost(12s);
   EXPECT_GT(cluster->get_site("s1").get_statistics().instance_count, 100U);
-  EXPECT_KNOWN_FAILURE(EXPECT_LE(record_missed_percent(100), missed_percent_max));
+  EXPECT_LE(record_missed_percent(100), missed_percent_max);
 }
 
 TEST_F(LimitedServer, causes_no_recovery_with_a_quarter_of_its_cpu_time) {

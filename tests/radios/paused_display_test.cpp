@@ -1,5 +1,6 @@
 // An application keeps its client running, but does not call get_frame.
 #include "radio_fixture.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -51,6 +52,15 @@ TEST_F(PausedDisplay, leaves_a_draining_edge_through_the_gate) {
   ASSERT_EQ(cluster.get_attempts("p1").size(), 1U);
   EXPECT_EQ(cluster.get_attempts("p1").front().reason, "source_draining");
   EXPECT_GE(cluster.get_attempts("p1").front().matched_frames, 6);
+}
+
+TEST_F(PausedDisplay, known_issue_leaves_a_draining_edge_if_only_get_frame_may_decode) {
+  player.get_client().defer_video_work();
+  cluster.get_player("p2").leave();
+  cluster.get_site("s1").get_node().start_drain(100);
+  cluster.advance_time(10s);
+  EXPECT_GT(cluster.get_site("s2").get_statistics().admitted_count, 1U);
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(count_site_instances("s1"), 0U));
 }
 
 TEST(Drain, moves_a_handle_that_has_never_displayed_a_frame) {

@@ -126,6 +126,13 @@ TEST_F(StolenTime, leaves_a_third_of_the_sessions_unaffected_without_a_neighbor)
   EXPECT_GE(count_unaffected_players(1s), 6 / 3);
 }
 
+TEST_F(StolenTime, leaves_the_oldest_sessions_unaffected_while_the_edge_probes_the_latency) {
+  start_engines();
+  core_count = 1.2;
+  cluster->advance_time(1s);
+  EXPECT_GE(count_unaffected_players(14s), 6 / 3);
+}
+
 TEST_F(StolenTime, costs_only_the_newest_sessions_and_only_while_it_lasts) {
   start_engines();
   for (int burst = 0; burst < 5; ++burst) {
@@ -144,6 +151,14 @@ TEST_F(AsyncFrames, a_rise_of_every_latency_without_a_shared_bottleneck_defers_n
   frame_latency = 15ms;
   cluster->advance_time(500ms);
   EXPECT_EQ(count_unaffected_players(2s), 8);
+}
+
+TEST_F(AsyncFrames, a_rise_of_every_latency_above_a_tick_defers_frames_for_under_3_s) {
+  frame_latency = 3ms;
+  start_with_players(1, 8);
+  frame_latency = 30ms;
+  cluster->advance_time(3s);
+  EXPECT_EQ(count_unaffected_players(10s), 8);
 }
 
 TEST_F(AsyncFrames, a_slow_renderer_defers_no_frame_of_another_whose_latency_varies) {
@@ -252,6 +267,55 @@ TEST_F(AsyncFrames, one_slow_renderer_does_not_make_the_edge_slow_but_many_do) {
   frame_latency = 25ms;
   cluster->advance_time(3s);
   EXPECT_EQ(get_statistics().slow_cause, "late_frames");
+}
+
+class SlowRenderers : public EngineFixture {
+ protected:
+  /// Each renderer completes its frames in order, and independently of the others.
+  void set_latencies(Duration first_latency, Duration later_latency) {
+    frame_hook = [=, this, completion_times = std::map<const RendererListener*, Duration>()](
+                     const RenderRequest& request, const RendererListener& listener, RenderResult&) mutable {
+      const bool is_first =
+          request.buffer_index == 0 && std::ranges::count(request.frame, 0) == std::ssize(request.frame);
+      Duration& completion_time = completion_times[&listener];
+      completion_time = is_first ? cluster->get_time() + first_latency
+                                 : std::max(completion_time, cluster->get_time() + later_latency);
+      frame_latency = completion_time - cluster->get_time();
+      return true;
+    };
+  }
+};
+
+TEST_F(SlowRenderers, fast_first_frame_does_not_throttle_independent_renderers) {
+  constexpr std::int64_t player_count = 8;
+  const auto count_full_rate_players = [&](Duration first_latency) {
+    set_latencies(first_latency, 30ms);
+    start_with_players(1, player_count, 40);
+    cluster->advance_time(15s);
+    return count_unaffected_players(5s);
+  };
+  ASSERT_EQ(count_full_rate_players(30ms), player_count);
+  EXPECT_EQ(count_full_rate_players(5ms), player_count);
+}
+
+TEST_F(SlowRenderers, renderer_that_fills_one_of_four_cores_leaves_capacity_for_another_player) {
+  const auto measure_capacity = [&](Duration cpu_time) {
+    frame_usage.cpu_time = cpu_time;
+    frame_hook = [this, idle_time = Duration{}](auto&&...) mutable {
+      idle_time = std::max(idle_time, cluster->get_time()) + 40ms;
+      frame_latency = idle_time - cluster->get_time();
+      return true;
+    };
+    start_with_players(1, 1);
+    cluster->get_site("s1").get_host().set_cpu_quota(4, true);
+    cluster->advance_time(5s);
+    EXPECT_EQ(get_statistics().instance_count, 1U);
+    return get_statistics().capacity;
+  };
+  ASSERT_GT(measure_capacity(100us), 1U);
+  const std::uint32_t capacity = measure_capacity(40ms);
+  EXPECT_GT(capacity, 1U);
+  EXPECT_LE(capacity, 4U);
 }
 
 }  // namespace

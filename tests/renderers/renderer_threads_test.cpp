@@ -185,6 +185,21 @@ TEST_F(RendererThreadsTest, cpu_bound_creations_do_not_all_share_one_core_and_ar
   EXPECT_GE(pool->take_work().background_cpu_time, creation_count * 100ms);
 }
 
+TEST_F(RendererThreadsTest, a_departure_gets_a_renderer_before_the_optional_handovers) {
+  std::vector<std::shared_ptr<InstanceRecord>> records;
+  is_loaded = false;
+  for (const bool is_departure : {false, false, true}) {
+    records.push_back(std::make_shared<InstanceRecord>());
+    records.back()->role = StreamRole::twin;
+    records.back()->is_departure = is_departure;
+    pool->request_renderer(records.back(), AttemptKind::handover);
+  }
+  EXPECT_LT(records.back()->load_delay_ms, records[1]->load_delay_ms);
+  is_loaded = true;
+  run_until([&] { return records.front()->has_renderer_slot.load(); });
+  EXPECT_TRUE(records.back()->has_renderer_slot);
+}
+
 TEST_F(RendererThreadsTest, a_failed_creation_ends_the_instance_that_waits) {
   create_hook = [] { throw std::invalid_argument("no assets"); };
   const std::shared_ptr<InstanceRecord> record = request_renderer();

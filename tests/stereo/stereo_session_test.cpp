@@ -244,6 +244,20 @@ TEST(StereoAdmission, an_empty_edge_admits_one_stereo_session_at_any_measured_ca
   }
 }
 
+TEST(StereoHeadroom, of_a_small_edge_that_has_served_a_stereo_session_holds_a_stereo_recovery) {
+  for (std::uint32_t capacity = 2 * eye_count; capacity < 40; ++capacity) {
+    ReservationPool pool(1);
+    AdmissionPolicy policy(pool, {.instance_count_max = capacity, .peak_cost_instance_count_max = capacity}, eye_count);
+    ASSERT_TRUE(policy.try_reserve({}, AttemptKind::join, 0, false, eye_count));
+    std::vector<Reservation> reservations;
+    while (std::optional<Reservation> reservation = policy.try_reserve({}, AttemptKind::join, 0)) {
+      reservations.push_back(std::move(*reservation));
+    }
+    EXPECT_EQ(reservations.size(), capacity - eye_count);
+    EXPECT_TRUE(policy.try_reserve({}, AttemptKind::recovery, 0, false, eye_count)) << "capacity=" << capacity;
+  }
+}
+
 TEST(StereoKnownIssue, a_small_full_edge_has_room_for_a_stereo_recovery) {
   ReservationPool pool(1);
   AdmissionPolicy policy(pool, {.instance_count_max = 20, .peak_cost_instance_count_max = 20}, eye_count);

@@ -20,7 +20,10 @@ std::uint32_t AdmissionPolicy::get_usable_capacity() const {
 }
 
 std::uint32_t AdmissionPolicy::get_headroom() const {
-  return compute_headroom(get_usable_capacity());
+  const std::uint32_t capacity = get_usable_capacity();
+  const std::uint32_t view_count = pool_.get_peak_view_count();
+  // It holds the recovery of one instance of any size, unless that leaves no room for an ordinary one.
+  return std::max(compute_headroom(capacity), capacity >= 2 * view_count ? view_count : 1);
 }
 
 std::uint32_t AdmissionPolicy::get_limit(AdmissionPriority priority) const {

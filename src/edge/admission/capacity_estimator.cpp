@@ -61,7 +61,14 @@ void CapacityEstimator::record_sample(const LoadSample& sample, double allowed_c
   gateway_time_.record_usage(relayed_sample, to_seconds(host.gateway_time), 1);
   stated_core_count_ = host.core_count;
   const RendererWork& renderers = sample.renderer_work;
-  cpu_time_.record_usage(sample,
+  LoadSample cpu_sample{.interval = sample.interval,
+                        .work = work,
+                        .has_arrival_burst = sample.has_arrival_burst,
+                        .is_full = sample.is_full};
+  if (work.frame_count > 0) {
+    cpu_sample.work.frame_count += std::llround(renderers.omitted_frame_count);
+  }
+  cpu_time_.record_usage(cpu_sample,
                          exclude_handshakes(host.cpu_time - host.gateway_other_time - renderers.background_cpu_time) +
                              to_seconds(renderers.external_cpu_time),
                          std::min(host.core_count, allowed_core_count));
@@ -70,7 +77,8 @@ void CapacityEstimator::record_sample(const LoadSample& sample, double allowed_c
 }
 
 double CapacityEstimator::get_handshake_load() const {
-  const double spare_load = std::min(worker_time_.get_spare_load() / worker_count_, cpu_time_.get_spare_load());
+  const double spare_load =
+      std::min(worker_time_.get_peak_spare_load() / worker_count_, cpu_time_.get_peak_spare_load());
   return std::clamp(spare_load / 2, handshake_load_min, handshake_load_max);
 }
 

@@ -111,16 +111,31 @@ void EgressBudget::record_sample(TimePoint now, LoadSample& sample, double media
   if (sample.stall_time > 2 * default_edge_poll_interval) {
     delivery.has_standing_queue = false;
     if (delivery.losses.tail_loss_count > 0) {
-      delivery.delivered_size *= to_seconds(sample.interval) /
-                                 to_seconds(std::max(sample.interval - sample.stall_time, default_edge_poll_interval));
+      const double burst_bytes_per_s =
+          delivery.delivered_size /
+          to_seconds(std::max(sample.interval - sample.stall_time, default_edge_poll_interval));
+      // A policer's bucket or a queue passes a burst at any rate, so only a whole interval bounds that of the link.
+      delivery.delivered_size = to_seconds(sample.interval) *
+                                std::max(delivered_bytes_per_s, std::min(burst_bytes_per_s, stall_free_bytes_per_s_));
     }
+  } else {
+    stall_free_bytes_per_s_ = delivered_bytes_per_s;
   }
   // Frame rates follow the estimate with a delay, and a probe that runs ahead of them would end without a result.
   const bool is_probe_ahead = is_overloaded && controller_.get_bytes_per_s() >
                                                    2 * static_cast<double>(offered_size) / to_seconds(sample.interval);
+  // The queue of an unresolved neighbor stands too, but drops all that seems to leave it. An outage measures no rate,
+  // and neither did its first samples, whose confirmations were still in flight.
+  if (delivery.has_standing_queue && sample.has_delivery_stopped) {
+    controller_ = unsaturated_controller_;
+    delivery.has_standing_queue = false;
+  }
   const bool was_limited = controller_.is_limited();
   controller_.record_sample(
       delivery, is_probe_ahead ? CongestionController::idle_hold_time_max : get_hold_time_max(now, is_overloaded));
+  if (controller_.get_time_since_saturation() >= CongestionController::hold_time_min) {
+    unsaturated_controller_ = controller_;
+  }
   if (controller_.get_time_since_saturation() == Duration{}) {
     needs_pacing_ =
         !delivery.has_standing_queue && (is_loss_heavy || has_tail_losses_ || (needs_pacing_ && was_limited));

@@ -27,6 +27,7 @@ bool ReservationPool::has_cheap_frames() const {
 }
 
 Reservation ReservationPool::reserve_instance(std::uint32_t view_count) {
+  peak_view_count_ = std::max(peak_view_count_, view_count);
   const auto indexes = std::views::iota(std::size_t{0}, capacities_.size());
   const auto packed_index = std::ranges::find_if(indexes, [&](std::size_t index) {
     return reservation_counts_[index] + view_count <= compute_packing_limit(capacities_[index]);

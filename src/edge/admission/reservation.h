@@ -41,6 +41,8 @@ class ReservationPool {
   [[nodiscard]] std::size_t get_reservation_count(std::size_t worker_index) const {
     return reservation_counts_[worker_index];
   }
+  /// Returns the view count of the largest reservation so far, and at least 1.
+  [[nodiscard]] std::uint32_t get_peak_view_count() const { return peak_view_count_; }
   /// capacity is a finite instance count.
   void set_worker_capacity(std::size_t worker_index, double capacity) { capacities_[worker_index] = capacity; }
   /// True if a frame costs some worker less than a wake-up.
@@ -54,6 +56,7 @@ class ReservationPool {
  private:
   std::vector<std::uint32_t> reservation_counts_;
   std::vector<double> capacities_;
+  std::uint32_t peak_view_count_ = 1;
 };
 
 }  // namespace twinrender

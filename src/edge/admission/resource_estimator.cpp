@@ -42,7 +42,7 @@ void ResourceEstimator::record_usage(const LoadSample& sample, double amount, do
   }
   // Every load is an upper bound of the idle load, which corrects a value that was measured during the start-up.
   idle_load_ = std::min(idle_load_, load_.get_value());
-  double loaded_tick_cost = 0;
+  double own_tick_cost = 0;
   if (work.frame_count > 0) {
     const auto frame_count = static_cast<double>(work.frame_count);
     // With few sessions the difference is mostly noise, hence the lower bound.
@@ -54,21 +54,29 @@ void ResourceEstimator::record_usage(const LoadSample& sample, double amount, do
     mean_frame_cost_ = std::lerp(mean_frame_cost_, get_frame_cost(), frame_count / averaged_frame_count_);
     // The warm-up of many twins and the ticks that an overload skips have a cost too, which is no peak of the frames.
     const auto tick_count = static_cast<double>(std::max(work.frame_count, work.tick_count + work.missed_tick_count));
-    loaded_tick_cost = own_ratio * load < low_load_share * load_max_ ? 0 : own_ratio * session_amount / tick_count;
+    own_tick_cost = own_ratio * session_amount / tick_count;
   }
-  loaded_tick_cost_.add_sample(loaded_tick_cost);
+  own_ratio_.add_sample(own_ratio);
+  loaded_tick_cost_.add_sample(own_ratio * load < low_load_share * load_max_ ? 0 : own_tick_cost);
+  arrival_tick_cost_.add_sample(load < low_load_share * load_max_ ? 0 : own_tick_cost);
   peak_tick_cost_.add_sample(measured_time_, sample.has_arrival_burst ? 0 : loaded_tick_cost_.get_value());
   const double ticks_per_s = static_cast<double>(work.tick_count) / to_seconds(interval);
   measured_instance_count_.add_sample(ticks_per_s / ticks_per_second);
   settled_ticks_per_s_ = sample.has_arrival_burst ? settled_ticks_per_s_ : ticks_per_s;
-  // The peak of a burst that has more than doubled the instances is mostly the cost of their start.
-  arrival_peak_tick_cost_.add_sample(measured_time_, sample.has_arrival_burst && ticks_per_s < 2 * settled_ticks_per_s_
-                                                         ? loaded_tick_cost_.get_value()
-                                                         : 0);
+  // The peak of a burst that has more than doubled the instances is mostly the cost of their start. If the burst has
+  // filled the edge, further arrivals would take all the slack before anything else is known about their play.
+  const bool is_start_cost = sample.has_arrival_burst && !sample.is_full && ticks_per_s >= 2 * settled_ticks_per_s_;
+  arrival_peak_tick_cost_.add_sample(measured_time_, is_start_cost ? 0 : arrival_tick_cost_.get_value());
 }
 
 double ResourceEstimator::get_peak_cost_instance_count_max() const {
   return count_peak_instances(peak_tick_cost_.get_value());
+}
+
+double ResourceEstimator::get_peak_spare_load() const {
+  const double peak_cost = limit_peak_cost(arrival_peak_tick_cost_.get_value() / own_ratio_.get_value());
+  const double peak_load = idle_load_ + peak_cost * measured_instance_count_.get_value() * ticks_per_second;
+  return load_max_ / utilization_max_ - std::max(get_load(), peak_load);
 }
 
 double ResourceEstimator::get_arrival_instance_count_max() const {
@@ -76,11 +84,11 @@ double ResourceEstimator::get_arrival_instance_count_max() const {
   const double count_max = get_instance_count_max() / utilization_max_;
   const double measured_count = measured_instance_count_.get_value();
   return std::min(count_max - std::clamp((count_max - measured_count) / 2, 0.0, measured_count),
-                  count_peak_instances(arrival_peak_tick_cost_.get_value()));
+                  count_peak_instances(arrival_peak_tick_cost_.get_value() / own_ratio_.get_value()));
 }
 
 double ResourceEstimator::count_peak_instances(double peak_cost) const {
-  return count_instances(std::min(peak_cost, get_frame_cost() / low_load_share));
+  return count_instances(limit_peak_cost(peak_cost));
 }
 
 double ResourceEstimator::count_instances(double frame_cost) const {

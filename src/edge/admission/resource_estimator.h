@@ -30,6 +30,8 @@ class ResourceEstimator {
 
   [[nodiscard]] double get_load() const { return load_.get_value(); }
   [[nodiscard]] double get_spare_load() const { return load_max_ / utilization_max_ - get_load(); }
+  /// Returns the spare load if the cost returns to its recent peak.
+  [[nodiscard]] double get_peak_spare_load() const;
   [[nodiscard]] double get_frame_cost() const { return frame_cost_.get_value(); }
   /// The mean of the frames of several seconds, which waiting arrivals cannot undercut at a moment of cheap frames.
   [[nodiscard]] double get_mean_frame_cost() const { return mean_frame_cost_; }
@@ -42,6 +44,7 @@ class ResourceEstimator {
   }
   [[nodiscard]] double get_peak_cost_instance_count_max() const;
   /// Allows for sessions whose cost is not yet measured. The peak of a recent arrival burst stands for theirs.
+  /// A peak must fit beside the time that is stolen at present.
   [[nodiscard]] double get_arrival_instance_count_max() const;
   /// Returns the instances that fit with slack_ratio of the slack that utilization_max leaves.
   [[nodiscard]] double get_overload_instance_count_max(double slack_ratio) const {
@@ -65,6 +68,9 @@ class ResourceEstimator {
   };
 
   [[nodiscard]] double count_instances(double frame_cost) const;
+  [[nodiscard]] double limit_peak_cost(double peak_cost) const {
+    return std::min(peak_cost, get_frame_cost() / low_load_share);
+  }
   [[nodiscard]] double count_peak_instances(double peak_cost) const;
 
   double expected_frame_cost_;
@@ -81,6 +87,9 @@ class ResourceEstimator {
   double averaged_frame_count_ = 0;  ///< The weight of mean_frame_cost_. It decays exponentially.
   /// Each sample is 0 at a low load.
   MedianFilter loaded_tick_cost_{0};
+  /// The same, except that stolen time counts toward the load.
+  MedianFilter arrival_tick_cost_{0};
+  MedianFilter own_ratio_{1};
   WindowedExtremum<double, std::greater<>> peak_tick_cost_;
   WindowedExtremum<double, std::greater<>> arrival_peak_tick_cost_;
   double settled_ticks_per_s_ = 0;  ///< In the last sample without an arrival burst.

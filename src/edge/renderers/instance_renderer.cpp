@@ -92,7 +92,8 @@ std::optional<CompletedFrame> InstanceRenderer::take_completed_frame(TimePoint n
     record_.render_latency_ms = context_.render_latency_ms = latency_.add_sample(latency);
     latency_min_ = std::min(latency_min_, latency);
     const Duration expected_latency =
-        std::min<Duration>(context_.render_latency_ms * 1ms, std::max<Duration>(latency_min_, tick_period));
+        std::min<Duration>(context_.render_latency_ms * 1ms,
+                           std::max<Duration>({latency_min_, record_.latency_floor_ms.load() * 1ms, tick_period}));
     record_.backlog = {--in_flight_count_, to_saturated_ms(expected_latency),
                        latency > expected_latency + context_.poll_interval};
   }

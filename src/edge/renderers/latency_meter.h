@@ -10,6 +10,9 @@ namespace twinrender {
 /// The median time from submission to completion of a renderer's latest frames. See StreamStatus::render_latency_ms.
 class LatencyMeter {
  public:
+  /// A longer latency is the queue of a renderer that omits frames, which earlier requests would not shorten.
+  static constexpr Duration latency_max = 50ms;
+
   explicit LatencyMeter(std::uint8_t expected_ms) { samples_ms_.fill(expected_ms); }
 
   /// Returns the new median.
@@ -22,9 +25,6 @@ class LatencyMeter {
   }
 
  private:
-  /// A longer latency is the queue of a renderer that omits frames, which earlier requests would not shorten.
-  static constexpr Duration latency_max = 50ms;
-
   std::array<std::uint8_t, 15> samples_ms_{};
 };
 

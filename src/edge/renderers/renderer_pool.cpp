@@ -86,7 +86,16 @@ void RendererPool::request_renderer(std::shared_ptr<InstanceRecord> record, Atte
     assign_surplus_renderers();
     return;
   }
-  get_requests(kind).push_back(std::move(record));
+  Requests& requests = get_requests(kind);
+  auto position = requests.end();
+  if (record->is_departure) {
+    // Its source has a deadline, and the sources of the other handovers keep serving.
+    position = std::ranges::find_if(requests, [](const auto& other) { return !other->is_departure; });
+    if (position != requests.end()) {
+      record->load_delay_ms = estimate_delay_ms(kind, position - requests.begin());
+    }
+  }
+  requests.insert(position, std::move(record));
   assign_renderers(kind, kind == AttemptKind::recovery ? 0 : get_reserve());
 }
 
@@ -160,6 +169,10 @@ void RendererPool::update(TimePoint now, const PoolLimits& limits, EdgeHost& hos
     entry = update_entry(now, timeout, *entry) ? std::next(entry) : entries_.erase(entry);
   }
   count_entries(now);
+  latency_floor_.record_sample(now, render_latency_ms_ * 1ms, backlog_time_);
+  for (InstanceRecord* record : serving_) {
+    record->latency_floor_ms = to_saturated_ms(latency_floor_.get_value());
+  }
   // It follows the entries, so it includes every load that they show.
   memory_ = host.get_memory();
   assign_renderers(AttemptKind::recovery, 0);
@@ -186,15 +199,18 @@ void RendererPool::update(TimePoint now, const PoolLimits& limits, EdgeHost& hos
 
 void RendererPool::regulate_backlog(TimePoint now) {
   // A worker that polls at each arrival would repeat this for every datagram.
-  if (now - backlog_time_ >= settings_.poll_interval / 4) {
-    backlog_time_ = now;
-    work_.has_backlog |= assign_frame_credits(serving_);
+  if (now - credit_time_ >= settings_.poll_interval / 4) {
+    credit_time_ = now;
+    if (assign_frame_credits(serving_)) {
+      work_.has_backlog = true;
+      backlog_time_ = now;
+    }
   }
 }
 
 bool RendererPool::update_entry(TimePoint now, Duration timeout, Entry& entry) {
   const SlotStatus status = entry.slot->get_status();
-  measure_entry(entry, status);
+  measure_entry(now, entry, status);
   const Duration elapsed_time = now - entry.stage_time;
   if (entry.stage == Stage::serving) {
     if (entry.record->is_renderer_released) {
@@ -232,14 +248,25 @@ bool RendererPool::update_entry(TimePoint now, Duration timeout, Entry& entry) {
   return true;
 }
 
-void RendererPool::measure_entry(Entry& entry, const SlotStatus& status) {
+void RendererPool::measure_entry(TimePoint now, Entry& entry, const SlotStatus& status) {
   // A renderer's own report may include the processes that the host measures.
   const MeasuredUsage measured = entry.executor->get_usage();
   const RendererUsage usage{std::max({entry.usage.cpu_time, status.usage.cpu_time, measured.child_cpu_time}),
                             status.usage.device_time, std::max(status.usage.memory_bytes, measured.child_memory_bytes)};
   const RendererUsage previous = std::exchange(entry.usage, usage);
+  const Duration used_time = usage.cpu_time - previous.cpu_time;
+  const Duration elapsed_time = used_time > Duration{} ? now - std::exchange(entry.usage_time, now) : Duration{};
+  const auto frame_count =
+      static_cast<std::int64_t>(status.frame_count - std::exchange(entry.frame_count, status.frame_count));
   if (entry.stage == Stage::serving) {
-    work_.external_cpu_time += usage.cpu_time - previous.cpu_time;
+    const Duration excess_time = entry.excess_time + std::min(used_time, elapsed_time) - frame_count * tick_period;
+    entry.excess_time = std::clamp<Duration>(excess_time, -tick_period, {});
+    // The frames that the edge withholds are part of the demand.
+    if (excess_time > Duration{} && backlog_time_ < now - quota_period_max &&
+        entry.record->get_frame_rate_max() == ticks_per_second) {
+      work_.omitted_frame_count += to_seconds(excess_time) * ticks_per_second;
+    }
+    work_.external_cpu_time += used_time;
     work_.device_time += usage.device_time - previous.device_time;
   } else if (entry.stage != Stage::ready) {
     const Duration cpu_time = std::max(entry.executor->read_cpu_time(), entry.thread_cpu_time);

@@ -4,6 +4,7 @@
 #include <list>
 
 #include "edge/instance_record.h"
+#include "edge/renderers/latency_floor.h"
 #include "edge/renderers/load_estimator.h"
 #include "edge/renderers/renderer_driver.h"
 #include "edge/renderers/renderer_quotas.h"
@@ -67,6 +68,10 @@ class RendererPool {
     /// The totals at the last update.
     RendererUsage usage;
     Duration thread_cpu_time{};
+    std::uint64_t frame_count = 0;
+    /// The CPU time, up to that of one core, beyond a tick per frame. It carries a deficit to the next update.
+    Duration excess_time{};
+    TimePoint usage_time;  ///< When usage.cpu_time last rose.
   };
   using Requests = std::deque<std::shared_ptr<InstanceRecord>>;
   /// In the order of service.
@@ -89,7 +94,7 @@ class RendererPool {
 
   /// Returns false once entry is to be removed.
   bool update_entry(TimePoint now, Duration timeout, Entry& entry);
-  void measure_entry(Entry& entry, const SlotStatus& status);
+  void measure_entry(TimePoint now, Entry& entry, const SlotStatus& status);
   void recycle_renderer(TimePoint now, Entry& entry, const SlotStatus& status);
   void change_stage(TimePoint now, Entry& entry, Stage stage);
   void handle_load_failure(TimePoint now, const std::string& message);
@@ -113,7 +118,7 @@ class RendererPool {
   std::list<Entry> entries_;
   std::vector<Entry*> ready_;
   std::vector<InstanceRecord*> serving_;                 ///< Of the entries, oldest first.
-  std::array<Requests, request_kinds.size()> requests_;  ///< By AttemptKind, oldest first.
+  std::array<Requests, request_kinds.size()> requests_;  ///< By AttemptKind: departures, then the oldest.
   RendererQuotas quotas_;
   /// Of the players who have exceeded the quota for their kind of request.
   Requests deferred_requests_;
@@ -130,7 +135,9 @@ class RendererPool {
   std::uint8_t render_latency_ms_ = tick_period / 1ms;
 
   RendererWork work_;
-  TimePoint backlog_time_ = distant_past;  ///< Of the last assignment of frame credits.
+  TimePoint credit_time_ = distant_past;   ///< Of the last assignment of frame credits.
+  TimePoint backlog_time_ = distant_past;  ///< Of the last one that has held a session back.
+  LatencyFloor latency_floor_;
   /// HostMemory::resident_bytes before the first load.
   std::uint64_t base_resident_bytes_ = 0;
   /// After a failed load, spare renderers load one at a time, with this delay. It is 0 after a success.

@@ -159,6 +159,7 @@ void RendererSlot::complete_frame(const RenderResult& result) {
     buffer.header.cues = copy_cues(buffer.header.tick, result.cues);
     buffer.result = result;
     ++completed_count_;
+    ++status_.frame_count;
     if (wake_worker_) {
       wake_worker_();
     } else {

@@ -17,6 +17,7 @@ struct SlotStatus {
   bool has_failed = false;
   bool is_used = false;  ///< The renderer has had a scene since its load or reset.
   RendererUsage usage;
+  std::uint64_t frame_count = 0;  ///< The completed frames of all its sessions.
 };
 
 /// A copy of a scene that waits for the renderer's thread.
