@@ -139,8 +139,13 @@ bool InstanceTable::repeat_close(TimePoint now, const SessionView* session, Entr
   if (now < entry.next_submit_time) {
     return true;
   }
-  // An outage of the logic tier uses up no repeats.
-  if (now - state_time_ < close_retry_interval && entry.close_repeat_count++ == close_repeat_count_max) {
+  // An outage of the logic tier uses up no repeats, and neither does its backlog of inputs, which the session's expiry
+  // bounds.
+  const bool has_next_input =
+      entry.live_tick && session != nullptr &&
+      std::ranges::count(entry.record->get_final_inputs(), session->input_sequence + 1, &InputCommand::sequence) > 0;
+  if (!has_next_input && now - state_time_ < close_retry_interval &&
+      entry.close_repeat_count++ == close_repeat_count_max) {
     return false;
   }
   if (!entry.live_tick) {

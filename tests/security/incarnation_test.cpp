@@ -200,6 +200,26 @@ TEST_F(SessionClose, follows_final_inputs_that_the_logic_tier_has_dropped) {
   EXPECT_EQ(get_logic_statistics().session_count, 0U);
 }
 
+TEST_F(SessionClose, follows_final_inputs_that_an_overload_delays_for_30_s) {
+  drop_commands<InputCommand>();
+  send_message(old_stream, FinalInputs{{{1, {input_payload, input_payload}}}, 3});
+  cluster.run_for(30s);
+  should_drop = nullptr;
+  cluster.run_for(400ms);
+  EXPECT_EQ(get_logic_statistics().applied_input_count, 3U);
+  EXPECT_EQ(get_logic_statistics().session_count, 0U);
+}
+
+TEST_F(SessionClose, stops_repeating_final_inputs_when_the_session_expires) {
+  drop_commands<InputCommand>();
+  send_message(old_stream, FinalInputs{{{1, {input_payload, input_payload}}}, 3});
+  cluster.run_for(130s);
+  EXPECT_EQ(get_logic_statistics().session_count, 0U);
+  const std::size_t close_count = count_submitted<CloseCommand>();
+  cluster.run_for(1s);
+  EXPECT_EQ(count_submitted<CloseCommand>(), close_count);
+}
+
 TEST_F(SessionClose, does_not_wait_forever_for_an_input_that_the_log_lacks) {
   send_message(old_stream, FinalInputs{{{5, {input_payload}}}, 6});
   cluster.run_for(12s);

@@ -9,6 +9,7 @@ dropped such inputs altogether, while the edge repeated only the close.
 
 **Fix.** The leader keeps a close, and the later attaches and detaches of that session, behind the session's queued inputs. A `CloseCommand` names the last of
 its `FinalInputs`, and the leader drops it while one is missing. The edge repeats those inputs with the close. Its last repeat, after 10 s, names none.
+A tester's reading showed that a backlog of over 10 s then still lost the inputs. So those 10 s count only while the edge lacks the session's next input, as after a restore.
 
 **Tests.** `logic.SequencerTest.close_*` and `security.SessionClose.follows_final_inputs_*`.
 
