@@ -64,6 +64,9 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
                   .handle_speculation_end = settings.report_pool_progress}),
         feed_(state_, clock_.get_clock(), edges, settings.apply_pool, settings.report_pool_progress),
         consensus_(now, settings.consensus, disk, *this, *this) {
+    if (settings.consensus.should_bootstrap && consensus_.get_status().last_index == 0) {
+      feed_.set_bootstrap_time(now);
+    }
     finish_event();
   }
 

@@ -264,6 +264,29 @@ class RecoverTest(ProcessFixture):
         self.wait_for_condition("a", "foreign_feed_nodes")
         self.assertEqual(self.get_node_status("a")["cluster_id"], cluster_id)
 
+    def test_no_edge_changes_to_an_abandoned_recovery_of_the_same_cluster(self) -> None:
+        self.site_ids = []
+        self.start_cluster([1, 2])
+        self.kill_processes(1, 2)
+        self.write_config([1])
+        self.recover_cluster("--accept-data-loss")
+        abandoned_path = shutil.copy(self.config_path, self.cluster_directory / "abandoned.toml")
+        self.cluster_id_line = ""
+        self.write_config([2])
+        self.recover_cluster("--accept-data-loss")
+        self.start_ready_nodes(2)
+        self.site_ids = ["a"]
+        self.write_config([1, 2])
+        self.start_ready_nodes("a")
+        cluster_id = self.get_node_status("a")["cluster_id"]
+
+        self.kill_processes(2)
+        wait_until(lambda: self.get_statistic("a", "feed_lag") > 3)
+        self.start_process(1, "logic", "--id", 1, "--config", abandoned_path)
+        wait_until(lambda: self.get_statistic(1, "applied_tick") > 0 and self.is_ready(1))
+        self.wait_for_condition("a", "foreign_feed_nodes")
+        self.assertEqual(self.get_node_status("a")["cluster_id"], cluster_id)
+
     def restore_backup_from_before_a_recovery(self, restarts_edge: bool) -> None:
         self.site_ids = ["a"]
         self.start_cluster([1])

@@ -55,7 +55,7 @@ TEST(ClusterChoice, follows_a_successor_and_never_returns) {
   EXPECT_FALSE(choice.handle_answer(start_time + 1h, 1, 7));
 }
 
-TEST(ClusterChoice, follows_another_continuation_of_an_ancestor_once_its_own_cluster_has_stopped) {
+TEST(ClusterChoice, follows_another_continuation_of_an_ancestor_only_if_it_is_new) {
   ClusterChoice choice(3, 7);
   choice.handle_ancestors(7, {5, 6}, false);
   choice.handle_ancestors(8, {5}, false);

@@ -5,14 +5,15 @@
 | Procedure | Cause | Fix |
 | --- | --- | --- |
 | A cold copy from before a recovery is recovered. | The edge's cluster was no ancestor of the new one. | `recover` writes the configured `cluster_id` into the founding entry, and it becomes an ancestor. |
-| A new cluster restores a backup from before a recovery or another bootstrap. | The same, but no configuration names the lost cluster. | Pongs list the ancestors. An edge without a tick for 2 s follows a cluster that shares one with its own. |
+| A new cluster restores a backup from before a recovery or another bootstrap. | The same, but no configuration names the lost cluster. | Pongs list the ancestors. An edge follows a cluster that shares one with its own, if its node has bootstrapped since the edge's last tick. |
 | `recover` continues the log of a removed voter. | An edge dialed only members. | After 1 s without progress, its search includes the configured nodes. |
 
 An edge never follows an ancestor, a cluster that it has left, or one without a common ancestor. Drills are out of reach, by their addresses, name and keys.
 
-The second rule alone would have been unsafe. An edge that starts after the first procedure has never seen the abandoned cluster, and would take its unfenced voters for a later continuation.
-The first rule orders the two. Ordering by age was rejected, since ticks jump and an abandoned cluster may have run for only seconds.
+**A wrong first version.** It followed any cluster with a common ancestor after 2 s without a tick. A tester recovered two survivors separately, and let the abandoned one boot again:
+a pause of the live cluster moved the edge there for good. Siblings have no order in their logs, and their tick counts say nothing about when they were created.
+The age of a process that has bootstrapped does, so it replaced the timeout.
 
-**What remains.** An edge that starts during the outage knows only its configured id. It cannot relate a backup from before that cluster.
+**What remains.** An edge that starts during the outage knows only its configured id. Like one that was paused, it cannot relate a backup from before that cluster.
 
-**Tests.** `ClusterChoice.follows_another_continuation_*`, `SpareFeedNodesTest.include_a_configured_former_member_*`, and four tests of edges in `tests/operations/recover_test.py`.
+**Tests.** `ClusterChoice.follows_another_continuation_*`, `SpareFeedNodesTest.include_a_configured_former_member_*`, and five tests of edges in `tests/operations/recover_test.py`.

@@ -26,11 +26,12 @@ class ClusterChoice {
     }
   }
 
-  /// Takes FeedPong::ancestor_ids. Once the own cluster has stopped, it follows one that shares an ancestor with it,
-  /// such as a new cluster with a backup from before a recovery.
+  /// Takes FeedPong::ancestor_ids. It follows a cluster that shares an ancestor with its own, as after the restore of a
+  /// backup from before a recovery, if that cluster was created after the own one's last tick. Any other may be an
+  /// abandoned continuation whose machines have returned.
   void handle_ancestors(std::uint64_t cluster_id, const std::vector<std::uint64_t>& ancestor_ids,
-                        bool has_own_cluster_stopped) {
-    if (has_own_cluster_stopped && cluster_id_ != cluster_id && !former_ids_.contains(cluster_id) &&
+                        bool is_bootstrapped_since_last_tick) {
+    if (is_bootstrapped_since_last_tick && cluster_id_ != cluster_id && !former_ids_.contains(cluster_id) &&
         std::ranges::any_of(ancestor_ids, [this](std::uint64_t id) { return former_ids_.contains(id); })) {
       change_cluster(cluster_id);
     }

@@ -3,12 +3,6 @@
 #include "world/state_hash.h"
 
 namespace twinrender {
-namespace {
-
-/// Outlasts an election and a change of the feed node.
-constexpr Duration cluster_stop_timeout = 2s;
-
-}  // namespace
 
 FeedClient::FeedClient(const FeedClientSettings& settings, const GameProfile& profile, MessageSender& sender)
     : settings_(settings),
@@ -80,7 +74,11 @@ void FeedClient::handle_partial_message(TimePoint now, ConnectionId connection_i
 
 void FeedClient::handle_pong(TimePoint now, ConnectionId connection_id, const FeedPong& pong) {
   cluster_choice_.follow_successor(pong.predecessor_id, pong.cluster_id);
-  cluster_choice_.handle_ancestors(pong.cluster_id, pong.ancestor_ids, now >= publish_time_ + cluster_stop_timeout);
+  // The ping precedes the node's reading of its age, so a delayed pong cannot make its cluster look younger.
+  const bool is_bootstrapped_since_last_tick =
+      publish_time_ && pong.bootstrap_age && *pong.bootstrap_age >= Duration{} &&
+      TimePoint(pong.ping_time) > *publish_time_ && TimePoint(pong.ping_time) - *publish_time_ > *pong.bootstrap_age;
+  cluster_choice_.handle_ancestors(pong.cluster_id, pong.ancestor_ids, is_bootstrapped_since_last_tick);
   if (!cluster_choice_.handle_answer(now, connection_id, pong.cluster_id, pong.cluster_aliases)) {
     return;
   }

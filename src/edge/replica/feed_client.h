@@ -115,7 +115,7 @@ class FeedClient {
 
   Tick published_tick_ = 0;
   WorldVersionPointer published_version_;
-  TimePoint publish_time_ = distant_past;
+  std::optional<TimePoint> publish_time_;
   /// The highest tick of any update, its position and its cluster.
   std::tuple<Tick, TaggedPosition, std::uint64_t> newest_update_;
   /// The cluster of each connection's last snapshot.

@@ -41,14 +41,17 @@ bool FeedServer::handle_request(TimePoint now, ConnectionId connection_id, const
     if (request.subscription_id == 0) {
       reading.tick_time -= unconfirmed_clock_lead;
     }
-    const FeedPong pong{*request.ping_time,
-                        reading,
-                        std::min(state_.get_tick(), confirmed_tick_),
-                        cluster_id_,
-                        request.cluster_id == 0 ? cluster_aliases_ : std::vector<ClusterId>{},
-                        changed_members_,
-                        is_accepted && request.cluster_id != cluster_id_ ? request.cluster_id : 0,
-                        {state_.get_ancestor_ids().begin(), state_.get_ancestor_ids().end()}};
+    FeedPong pong{*request.ping_time,
+                  reading,
+                  std::min(state_.get_tick(), confirmed_tick_),
+                  cluster_id_,
+                  request.cluster_id == 0 ? cluster_aliases_ : std::vector<ClusterId>{},
+                  changed_members_,
+                  is_accepted && request.cluster_id != cluster_id_ ? request.cluster_id : 0,
+                  {state_.get_ancestor_ids().begin(), state_.get_ancestor_ids().end()}};
+    if (bootstrap_time_ && !pong.ancestor_ids.empty()) {
+      pong.bootstrap_age = now - *bootstrap_time_;
+    }
     sender_.send_message(connection_id, encode_message(FeedResponse(pong)));
   }
   try_start_stream(now, connection_id, connection);

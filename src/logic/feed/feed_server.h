@@ -46,6 +46,8 @@ class FeedServer {
   void set_cluster_id(ClusterId cluster_id) { cluster_id_ = cluster_id; }
   /// See FeedPong::cluster_aliases.
   void set_cluster_aliases(const std::vector<ClusterId>& ids) { cluster_aliases_ = ids; }
+  /// See FeedPong::bootstrap_age.
+  void set_bootstrap_time(TimePoint time) { bootstrap_time_ = time; }
   void set_members(std::span<const Member> members);
   /// See FeedUpdate::corrected_tick.
   void set_corrected_tick(Tick tick) { builder_.set_corrected_tick(tick); }
@@ -108,6 +110,7 @@ class FeedServer {
   std::map<ConnectionId, std::int32_t> refused_view_ranges_cm_;
   ClusterId cluster_id_ = 0;
   std::vector<ClusterId> cluster_aliases_;
+  std::optional<TimePoint> bootstrap_time_;
   std::vector<Member> members_;
   std::vector<FeedNode> changed_members_;  ///< See FeedPong::members.
   bool is_enabled_ = false;
