@@ -391,6 +391,19 @@ class RecoverTest(ProcessFixture):
         self.start_ready_nodes(1, 2, 3)
         self.assertEqual(self.get_statistic(2, "session_count"), 2)
 
+    def test_one_copy_from_the_time_of_a_single_voter_does_not_stop_four(self) -> None:
+        self.site_ids = []
+        self.start_cluster([1])
+        self.take_cold_copy(1)
+        for node_id in (2, 3, 4):
+            self.write_config(range(1, node_id + 1))
+            self.start_node(node_id)
+            self.run_on_leader("member", "add", node_id)
+        self.kill_processes(1, 2, 3, 4)
+        self.restore_cold_copy(1)
+        self.start_ready_nodes(1, 2, 3, 4)
+        self.assertEqual(self.list_member_ids(1), [1, 2, 3, 4])
+
     def test_a_quorum_of_empty_voters_awaits_the_command(self) -> None:
         self.start_cluster([1, 2, 3, 4])
         players = self.start_players()

@@ -171,6 +171,13 @@ std::vector<NodeId> RejoinGate::list_later_log_holders() const {
     return {};
   }
   const auto is_copy = [this](NodeId id) { return replies_.contains(id) && replies_.at(id).is_copy; };
+  // The copies' own membership may date from before most voters were added. They are then a tolerated rollback.
+  const auto has_own_log = [&](NodeId id) {
+    return replies_.contains(id) && !is_copy(id) && replies_.at(id).last_position.index != 0;
+  };
+  if (has_voter_quorum(get_best_reply().second.members, has_own_log)) {
+    return {};
+  }
   const auto may_have_log = [this](NodeId id) {
     return !replies_.contains(id) || replies_.at(id).last_position.index != 0;
   };
