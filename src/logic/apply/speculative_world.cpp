@@ -70,6 +70,17 @@ std::vector<const Entity*> SpeculativeWorld::find_nearest(WorldPosition center, 
   return entities;
 }
 
+std::vector<NearbyEntity> SpeculativeWorld::find_nearest_at_tick_start(WorldPosition center, std::int32_t range_cm,
+                                                                       std::size_t count_max) const {
+  if (tick_ == store_->get_tick() || store_->get_moves().empty()) {
+    return store_->find_nearest_at_tick_start({center, range_cm, count_max});
+  }
+  // The store's moves are those of an earlier tick, so tick_ starts with its current state.
+  std::vector<NearbyEntity> nearest;
+  store_->collect_nearest({center, range_cm, count_max}, nearest);
+  return nearest;
+}
+
 void SpeculativeWorld::write_entity(EntityId id, const std::optional<Entity>& value) {
   LocalEntity& local = load_entity(id);
   local.value = value;

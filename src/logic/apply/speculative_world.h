@@ -44,9 +44,7 @@ class SpeculativeWorld final : public EffectWorld {
   [[nodiscard]] std::vector<const Entity*> find_nearest(WorldPosition center, std::int32_t range_cm,
                                                         std::size_t count_max) const override;
   [[nodiscard]] std::vector<NearbyEntity> find_nearest_at_tick_start(WorldPosition center, std::int32_t range_cm,
-                                                                     std::size_t count_max) const override {
-    return store_->find_nearest_at_tick_start({center, range_cm, count_max});
-  }
+                                                                     std::size_t count_max) const override;
   void put_entity(const Entity& entity) override;
   void remove_entity(EntityId id) override;
   void set_timer(EntityId id, api::Tick tick) override;
