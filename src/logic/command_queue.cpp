@@ -1,7 +1,5 @@
 #include "logic/command_queue.h"
 
-#include <absl/container/flat_hash_set.h>
-
 namespace twinrender {
 namespace {
 
@@ -77,6 +75,26 @@ EntryCost CommandQueue::take_commands(const EntryCost& allowance, TickCount tick
 void CommandQueue::correct_debt(const TimeCharge& charge, Duration measured_time) {
   const Duration correction = std::max(measured_time, charge.allowance) - std::max(charge.estimate, charge.allowance);
   debt_.time = std::max(debt_.time + correction, Duration{});
+}
+
+void CommandQueue::promote_sessions(const absl::flat_hash_set<SessionId>& session_ids) {
+  std::list<QueuedCommand> promoted;
+  absl::flat_hash_set<SessionId> closing_ids;
+  for (auto next = commands_.begin(); !session_ids.empty() && next != commands_.end();) {
+    const auto command = next++;
+    const std::optional<SessionId> id = command->session_id;
+    if (!id || !session_ids.contains(*id) || closing_ids.contains(*id)) {
+      continue;
+    }
+    if (std::holds_alternative<CloseCommand>(command->command)) {
+      // It awaits its turn, and so do the joins behind it.
+      closing_ids.insert(*id);
+    } else {
+      command->meter = nullptr;
+      promoted.splice(promoted.end(), commands_, command);
+    }
+  }
+  commands_.splice(commands_.begin(), promoted);
 }
 
 std::vector<Command> CommandQueue::take_expired_commands(Tick tick) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <list>
 
@@ -46,6 +47,8 @@ class CommandQueue {
                           std::vector<Command>& output, TimeCharge& charge);
   /// Replaces the estimate of charge in the debt by measured_time.
   void correct_debt(const TimeCharge& charge, Duration measured_time);
+  /// Moves the commands of these sessions, which have just opened, to the front. Their joins call no rules any more.
+  void promote_sessions(const absl::flat_hash_set<SessionId>& session_ids);
   /// Removes and returns those whose expiry_tick is at most tick.
   [[nodiscard]] std::vector<Command> take_expired_commands(Tick tick);
 

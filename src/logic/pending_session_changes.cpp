@@ -33,7 +33,7 @@ bool PendingSessionChanges::is_session_stable(const LogicState& state, const Ses
       changing_entry_numbers_.size() + entry_count * (sessions.get_session_count() / expiry_slice_count + 1);
   return invalidating_entry_number_ <= retired_entry_count_ &&
          session_index + closing_count_max < sessions.get_session_count() &&
-         !session.is_expired(state.get_entry_number() + entry_count) && !changing_entry_numbers_.contains(session.id);
+         !session.is_expired(state.get_entry_number() + entry_count) && !is_session_changing(session.id);
 }
 
 }  // namespace twinrender

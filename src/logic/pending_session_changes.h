@@ -20,6 +20,10 @@ class PendingSessionChanges {
   /// Reports that the oldest entry in flight has been applied.
   void retire_entry();
 
+  /// Returns whether an unretired entry may close the session or replace its incarnation.
+  [[nodiscard]] bool is_session_changing(SessionId session_id) const {
+    return changing_entry_numbers_.contains(session_id);
+  }
   /// Returns true if session certainly has the same index and incarnation after every sealed entry. state must hold
   /// session at session_index, and have applied exactly the retired entries.
   [[nodiscard]] bool is_session_stable(const LogicState& state, const Session& session,

@@ -92,12 +92,19 @@ bool Sequencer::is_repeat(const Command& command, const CommandKey& key, Tick se
   return pending_keys_.contains(key) || (applied != applied_ticks_.end() && sender_tick < applied->second);
 }
 
+bool Sequencer::is_session_open(SessionId session_id) const {
+  return state_.get_sessions().find(session_id) != nullptr && !state_.get_backend().logins.is_closing(session_id) &&
+         !session_changes_.is_session_changing(session_id);
+}
+
 QueuedCommand Sequencer::describe_command(const Command& command, std::size_t size) const {
   const CallMeters& meters = state_.get_call_meters();
   QueuedCommand queued{.command = command, .size = size, .call_count = 1, .session_id = find_changed_session(command)};
   std::visit(Overloaded{[&](const AttachCommand& attach) {
                           if (attach.join_payload) {
-                            queued.meter = &meters.joins;
+                            const bool is_resume =
+                                is_session_open(attach.session_id) && !session_queue_.has_session(attach.session_id);
+                            queued.meter = is_resume ? nullptr : &meters.joins;
                             queued.expiry_tick = sealed_tick_ + queue_timeout_tick_count;
                           }
                         },
@@ -404,8 +411,21 @@ std::optional<TimePoint> Sequencer::retire_entry(Tick tick) {
     session_queue_.correct_debt(entry.session_charge, meters.joins.get_entry_time() + meters.closes.get_entry_time());
     backend_queue_.correct_debt(entry.backend_charge, meters.backend_commands.get_entry_time());
     session_changes_.retire_entry();
+    promote_opened_sessions(entry);
   }
   return seal_time;
+}
+
+void Sequencer::promote_opened_sessions(const EntryRecord& entry) {
+  static const std::uint64_t attach_type = Command(AttachCommand{}).index();
+  absl::flat_hash_set<SessionId> session_ids;
+  for (const CommandKey& key : entry.keys) {
+    if (const SessionId id(key[1]);
+        key.front() == attach_type && session_queue_.has_session(id) && is_session_open(id)) {
+      session_ids.insert(id);
+    }
+  }
+  session_queue_.promote_sessions(session_ids);
 }
 
 void Sequencer::erase_retired_inputs() {

@@ -104,6 +104,8 @@ class Sequencer {
   /// Returns whether command is applied, in flight or queued, and its sender will learn the result.
   [[nodiscard]] bool is_repeat(const Command& command, const CommandKey& key, Tick sender_tick) const;
   [[nodiscard]] bool try_queue_command(const Command& command, std::size_t size);
+  /// Returns whether the session is open, and no entry in flight will close it.
+  [[nodiscard]] bool is_session_open(SessionId session_id) const;
   [[nodiscard]] QueuedCommand describe_command(const Command& command, std::size_t size) const;
   /// Adds command to the next entry.
   void append_command(const Command& command);
@@ -122,6 +124,8 @@ class Sequencer {
   void erase_inputs(std::span<const SessionId> session_ids, std::uint64_t last_input_number);
   void erase_keys(std::span<const Command> commands);
   void retire_keys(const EntryRecord& entry);
+  /// A client repeats a join that waits. Once entry has opened its session, those repeats need no time of the budget.
+  void promote_opened_sessions(const EntryRecord& entry);
 
   const LogicState& state_;
   FormatVersion format_version_ = state_.get_format_version();

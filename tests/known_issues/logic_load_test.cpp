@@ -201,6 +201,76 @@ TEST_F(LogicLoad, simultaneous_costly_joins_leave_the_feed_running) {
   EXPECT_LT(gap, feed_gap_max);
 }
 
+TEST_F(LogicLoad, repeated_attempts_of_waiting_joins_cost_no_time_and_start_in_turn) {
+  constexpr std::uint32_t session_count = 300;
+  rules.join_callback = [this](World&, SessionId) { add_processing_time(10ms); };
+  std::map<std::uint32_t, StreamEpoch> waiting_epochs;
+  for (std::uint32_t id = 1; id <= session_count; ++id) {
+    waiting_epochs[id] = 0;
+  }
+  // Like a client, each gives up its instance after 450 ms.
+  const auto run_attempts = [&](int attempt_count) {
+    for (int attempt = 0; attempt < attempt_count; ++attempt) {
+      for (auto& [id, epoch] : waiting_epochs) {
+        client.submit_command(DetachCommand{id, epoch});
+        AttachCommand join = make_join(id, boot_id);
+        join.epoch = ++epoch;
+        client.submit_command(join);
+      }
+      run_for(450ms);
+      std::erase_if(waiting_epochs, [&](const auto& entry) {
+        const SessionView* session = version->find_session(entry.first);
+        return session != nullptr && session->has_instance(0, entry.second);
+      });
+    }
+    return waiting_epochs.size();
+  };
+  // One join fits into an entry, so all take 5 s.
+  EXPECT_LT(run_attempts(6), session_count / 2);
+  EXPECT_EQ(run_attempts(6), 0U);
+}
+
+TEST_F(LogicLoad, resumes_do_not_wait_for_the_time_of_joins) {
+  constexpr std::uint32_t session_count = 200;
+  rules.join_callback = [this](World&, SessionId) { add_processing_time(7ms); };
+  for (const std::uint32_t first_id : {1U, 1 + session_count / 2}) {
+    join_sessions(first_id, session_count / 2);
+    run_for(2s);
+  }
+  ASSERT_NE(version->find_session(session_count), nullptr);
+  for (std::uint32_t id = 1; id <= session_count; ++id) {
+    client.submit_command(AttachCommand{.session_id = id,
+                                        .epoch = 2,
+                                        .boot_id = boot_id,
+                                        .join_payload = Bytes{},
+                                        .incarnation_id = 7,
+                                        .replaced_incarnation_id = 0});
+  }
+  run_for(60ms);
+  EXPECT_TRUE(version->find_session(session_count)->has_instance(7, 2));
+}
+
+TEST_F(LogicLoad, sample_of_an_input_finds_its_avatar_at_the_start_of_its_own_tick) {
+  rules.is_declared_thread_safe = true;
+  std::size_t missed_count = 0;
+  rules.input_callback = [&](World& world) {
+    Entity avatar = *world.find_entity(1);
+    missed_count += world.find_nearest_at_tick_start(avatar.position, 10, 1).empty() ? 1 : 0;
+    avatar.position.east_cm += 100;
+    world.put_entity(avatar);
+  };
+  join_sessions(1, 1);
+  run_for(500ms);
+  const IncarnationNumber incarnation_number = version->find_session(1)->incarnation_number;
+  // An entry has one input, and each arrives after its predecessor has been applied.
+  while (get_leader().get_statistics().applied_input_count < 200) {
+    const InputSequence sequence = get_leader().get_sessions().find(1)->inputs.input_sequence;
+    client.submit_command(InputCommand{1, sequence + 1, sequence, {1}, incarnation_number});
+    run_for(2ms);
+  }
+  EXPECT_EQ(missed_count, 0U);
+}
+
 TEST_F(LogicLoad, simultaneous_costly_closes_leave_the_feed_running) {
   join_sessions(1, 500);
   run_for(1s);
@@ -293,6 +363,30 @@ TEST_F(LogicLoad, migration_of_a_large_world_leaves_the_feed_running) {
   ASSERT_LT(restart_nodes(rules), feed_gap_max);
   const Duration gap = restart_nodes(next_rules);
   ASSERT_EQ(get_leader().get_replica_status().rules_version, 2U);
+  // One call of migrate_state() takes 1 s.
+  EXPECT_LT(gap, 1500ms);
+  EXPECT_KNOWN_FAILURE(EXPECT_LT(gap, feed_gap_max));
+}
+
+TEST_F(LogicLoad, costly_timers_of_one_tick_leave_the_feed_running) {
+  rules.join_callback = [](World& world, SessionId) {
+    for (std::uint32_t number = 1; number <= 1000; ++number) {
+      world.set_timer(game_entity_bit | number, world.get_tick() + 10);
+    }
+  };
+  join_sessions(1, 1);
+  ASSERT_LT(measure_feed_gap(1s), 100ms);
+  rules.timer_callback = [this](World&, EntityId) { add_processing_time(1ms); };
+  join_sessions(2, 1);
+  const Duration gap = measure_feed_gap(3s);
+  EXPECT_KNOWN_FAILURE(EXPECT_LT(gap, feed_gap_max));
+}
+
+TEST_F(LogicLoad, costly_commands_of_one_batch_leave_the_feed_running) {
+  ASSERT_LT(measure_request_time(CommandBatch{"free", 1, std::vector(batch_command_count_max, Bytes(1))}), 100ms);
+  rules.backend_callback = [this] { add_processing_time(1ms); };
+  std::ignore = measure_request_time(CommandBatch{"costly", 1, std::vector(batch_command_count_max, Bytes(1))});
+  const Duration gap = measure_feed_gap(3s);
   EXPECT_KNOWN_FAILURE(EXPECT_LT(gap, feed_gap_max));
 }
 
