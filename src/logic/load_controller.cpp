@@ -44,6 +44,11 @@ constexpr double guaranteed_size_factor = 2;
 constexpr TickCount feed_lag_target = 3;
 /// Much longer than a drain, which therefore barely raises the mean.
 constexpr double mean_size_tick_count = 30 * ticks_per_second;
+/// Full entries for longer than this are a higher load and no drain, so the mean follows them within the second value.
+constexpr double drain_tick_count_max = 3 * ticks_per_second;
+constexpr double load_step_tick_count = ticks_per_second;
+/// The factor per tick while entries have room or a node is late.
+constexpr double saturation_decay = 0.9;
 
 /// Deferral starts when this many full entries are queued.
 constexpr double queued_entry_count_max = 4;
@@ -91,9 +96,19 @@ void LoadController::add_sample(const SealSample& sample) {
     update_size_limit(sample);
     size_limit_ = std::clamp<double>(std::min(size_limit_, ceiling), size_limit_min_, entry_input_size_max);
     previous_entry_size_ = std::min(size_limit_, static_cast<double>(sample.queued_size));
-    mean_entry_size_ += (previous_entry_size_ - mean_entry_size_) / mean_size_tick_count;
+    update_mean_entry_size(sample);
   }
   update_admitted_share(sample);
+}
+
+void LoadController::update_mean_entry_size(const SealSample& sample) {
+  const bool is_timely = sample.commit_delay < congested_commit_delay && sample.seal_delay < tick_period &&
+                         (sample.feed_lags.empty() || sample.feed_lags.back() < feed_lag_target);
+  saturated_tick_count_ = is_timely && static_cast<double>(sample.queued_size) > size_limit_
+                              ? saturated_tick_count_ + 1
+                              : saturation_decay * saturated_tick_count_;
+  mean_entry_size_ += (previous_entry_size_ - mean_entry_size_) /
+                      (saturated_tick_count_ > drain_tick_count_max ? load_step_tick_count : mean_size_tick_count);
 }
 
 LoadLimits LoadController::get_limits() const {

@@ -34,7 +34,8 @@ struct SealSample {
 /// edges defer inputs until the offered ones fit both limits.
 ///
 /// Entries above twice their mean size drain a backlog. That surplus is further limited to what the slowest feed node
-/// and peer_egress_per_entry_max permit, so a slow node can prolong a drain but cannot throttle the ordinary load.
+/// and peer_egress_per_entry_max permit, so a slow node can prolong a drain but cannot throttle the ordinary load. A
+/// surplus that lasts, and delays no node, becomes the ordinary load within seconds.
 class LoadController {
  public:
   /// limits are those of the last applied entry, so a new leader continues where its predecessor stopped.
@@ -46,6 +47,7 @@ class LoadController {
   [[nodiscard]] std::size_t get_input_count_max() const { return time_limit_.get_input_count_max(); }
 
  private:
+  void update_mean_entry_size(const SealSample& sample);
   void update_size_limit(const SealSample& sample);
   [[nodiscard]] double compute_surplus_limit(const SealSample& sample) const;
   void decrease_size_limit(Duration delay);
@@ -61,6 +63,8 @@ class LoadController {
   double previous_entry_size_ = 0;
   Tick ticks_since_congestion_;
   TickCount delayed_tick_count_ = 0;
+  /// For how long commands have exceeded the size limit although no node was late.
+  double saturated_tick_count_ = 0;
   double skip_rate_ = 0;  ///< A moving average of the seals that skip a tick.
   /// The size limit at the start of the last congestion, and the longest delay in it.
   double congested_limit_ = 0;

@@ -6,7 +6,6 @@
 
 #include "logic/catch_up_pacer.h"
 #include "logic/verification/replica_reports.h"
-#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -116,7 +115,7 @@ struct BacklogModel {
   }
 };
 
-TEST(LoadController, known_issue_a_sudden_load_beyond_the_egress_limit_is_admitted_within_5_s) {
+TEST(LoadController, sudden_load_beyond_the_egress_limit_is_admitted_within_5_s) {
   // 100,000 players start at once. Five followers each get half the size of their commands.
   constexpr std::size_t offered_size = 147'000;
   LoadController controller(64U << 10U, {.entry_size = 64U << 10U});
@@ -128,7 +127,7 @@ TEST(LoadController, known_issue_a_sudden_load_beyond_the_egress_limit_is_admitt
     }
     return controller.get_limits().entry_size;
   };
-  EXPECT_KNOWN_FAILURE(EXPECT_GE(run_seconds(5), offered_size));
+  EXPECT_GE(run_seconds(5), offered_size);
   EXPECT_GE(run_seconds(20), offered_size);
 }
 
