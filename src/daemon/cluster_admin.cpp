@@ -445,14 +445,30 @@ LogicStatus ClusterAdmin::query_leader(Duration timeout) const {
   }
 }
 
+std::optional<LogicStatus> ClusterAdmin::confirm_leader(const LogicStatus& leader) const {
+  try {
+    LogicStatus status = query_logic_node(config_.get_logic_node(leader.id));
+    if (status.consensus.is_ready_leader && status.consensus.term == leader.consensus.term &&
+        status.consensus.cluster_id == leader.consensus.cluster_id) {
+      return status;
+    }
+    return std::nullopt;
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+}
+
 bool ClusterAdmin::repeat_on_leader(const Command& command, const std::function<bool(const LogicStatus&)>& is_done,
                                     Duration timeout, const std::string& timeout_cause) const {
   const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
   std::optional<std::uint64_t> refusal_term;
   bool has_sent_command = false;
+  std::optional<LogicStatus> leader;
   while (true) {
-    const LogicReplies replies = query_logic_nodes();
-    const std::optional<LogicStatus> leader = find_leader(replies);
+    // A silent node would delay every round by admin_timeout, so the others are asked only once the leader changes.
+    leader = leader ? confirm_leader(*leader) : std::nullopt;
+    const LogicReplies replies = leader ? LogicReplies{} : query_logic_nodes();
+    leader = leader ? leader : find_leader(replies);
     if (leader && is_done(*leader)) {
       return has_sent_command;
     }

@@ -99,6 +99,8 @@ class ClusterAdmin {
   [[nodiscard]] std::vector<HttpTarget> find_targets(std::span<const EdgeConfig> edges,
                                                      std::vector<HttpReply>& nonce_replies) const;
   [[nodiscard]] EdgeReplies query_edges(std::span<const EdgeConfig> edges, const Command& command) const;
+  /// Returns the node's new status if it still leads in the same term.
+  [[nodiscard]] std::optional<LogicStatus> confirm_leader(const LogicStatus& leader) const;
   void check_cluster_name(const NodeConfig& node, const std::string& cluster_name) const;
   void check_identity(const EdgeConfig& edge, const EdgeStatus& status) const;
 

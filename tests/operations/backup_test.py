@@ -68,6 +68,26 @@ class BackupTest(ProcessFixture):
         self.assertEqual(list(self.directory.glob("world.backup.*")), [])
         self.assertEqual(self.backup_path.read_bytes(), contents)
 
+    def test_a_restore_asks_no_other_node_while_the_leader_stays(self) -> None:
+        """A node that does not answer would delay each round by its timeout."""
+        self.start_cluster([1])
+        self.run_command("backup", self.backup_path)
+        paths: list[str] = []
+
+        class SilentHandler(BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                paths.append(self.path)
+
+        server = self.enterContext(HTTPServer((self.host, 0), SilentHandler))
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        self.write_config([1, 2])
+        self.config_path.write_text(self.config_path.read_text().replace(
+            f"{self.host}:{self.get_port(2) + ADMIN_PORT_OFFSET}", f"{self.host}:{server.server_port}"))
+        self.run_command("restore", self.backup_path)
+        # The checks, the restore, and the saving and the release of the replaced world each look for the leader once.
+        self.assertLessEqual(len(paths), 4, paths)
+
     def test_a_restore_replaces_the_world_and_can_be_undone(self) -> None:
         self.start_cluster()
         first_players = self.start_players()
