@@ -17,7 +17,7 @@ An update names a large account's records by key, size and digest. The edge take
 
 The digest is the prefix of SHA-256 that `Scene::records_hash` already used. A node computes it when it stores a record. Computing it at a subscription would take 170 ms for 1,000 full accounts.
 
-Two kinds of record stay in the update, so that the usual case has no further round trip: whole accounts of 64 KiB in total, and 1 MiB of records that have changed since the edge's last tick.
+Two kinds of record stay in the update, so that the usual case has no further round trip: whole accounts of 64 KiB in total, and the records that have changed since the edge's last tick, within [a token bucket](bugs/feed/record-changes-filled-the-feed.md).
 
 Each connection has a window that aims at a queue of 10 ms. With one request per window, links of 10 Mbit/s were 57% busy, so a window has at least four.
 The session with the fewest missing bytes comes first, so a resident that lacks one record passes the arrivals.

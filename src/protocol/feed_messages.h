@@ -183,7 +183,7 @@ struct OmittedRecord {
 /// Records of a session's account that the edge has from an earlier update, or else must fetch.
 struct OmittedRecords {
   SessionId session_id = 0;
-  std::vector<OmittedRecord> records;  ///< In ascending key order.
+  std::vector<OmittedRecord> records;
 
   static void visit_fields(auto& self, auto& visit) { visit(self.session_id, self.records); }
 };
@@ -262,7 +262,7 @@ struct FeedUpdate {
   ContentVersion content_version = 0;
   /// For the sessions that the edge holds. A SessionSnapshot starts without records.
   std::vector<RecordChange> record_changes;
-  /// The other records of this update's SessionSnapshots. They apply before record_changes.
+  /// Like record_changes, for the records whose data would delay the tick.
   std::vector<OmittedRecords> omitted_records;
 
   static void visit_fields(auto& self, auto& visit) {

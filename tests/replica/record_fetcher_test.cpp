@@ -20,11 +20,15 @@ class AccountGame final : public MarkerGame {
   }
   void apply_input(World& world, api::SessionId session_id, ByteView /*payload*/) const override {
     const api::Tick tick = world.get_tick();
+    for (RecordKey key = 0; session_id > 1 && key < rewritten_record_count; ++key) {
+      world.put_record(session_id, key, Bytes(record_size_max, static_cast<std::uint8_t>(tick)));
+    }
     world.put_record(session_id, 1 + tick % 7, Bytes(100, static_cast<std::uint8_t>(tick)));
     tick % 2 == 0 ? world.remove_record(session_id, 0) : world.put_record(session_id, 0, Bytes(1));
   }
 
   std::size_t record_size = record_size_max;
+  std::size_t rewritten_record_count = 0;  ///< By each input of a session other than the first.
 };
 
 /// Outlives the nodes.
@@ -209,6 +213,21 @@ TEST_F(RecordFetching, residents_keep_their_changing_records_through_a_failover)
     ASSERT_TRUE(version->get_incomplete_session_ids().empty()) << "count=" << count;
   }
   EXPECT_LT(take_longest_gap(), 100ms);
+  expect_records_of_leader();
+}
+
+TEST_F(RecordFetching, changes_beyond_the_rate_of_the_link_delay_only_their_own_sessions) {
+  join_sessions(100, boot_id);
+  limit_links();
+  rules.rewritten_record_count = account_record_count_max;
+  for (int count = 0; count < 180; ++count) {
+    run_tick_with_inputs();
+    ASSERT_TRUE(version->find_session(1)->has_all_records()) << "count=" << count;
+  }
+  EXPECT_LT(take_longest_gap(), 200ms);
+  EXPECT_LT(nodes[0]->logic->get_state().get_tick() - version->get_tick(), 5U);
+  run_for(100ms);
+  EXPECT_LT(measure_completion_time(), 1s);
   expect_records_of_leader();
 }
 

@@ -102,6 +102,8 @@ void RecordFetcher::handle_reply(TimePoint now, ConnectionId connection_id, cons
   if (known_count < request.records.size()) {
     release_records(request);
     window.resume_time = now + lagging_node_backoff;
+  }
+  if (reply.records.size() < request.records.size()) {
     return;
   }
   // The link has carried request.in_flight_size in round_trip. The window is what it carries in target_round_trip.

@@ -11,6 +11,17 @@ namespace {
 /// A query reads at least about this many positions for each entity that it returns.
 constexpr std::size_t preloaded_positions_per_entity = 4;
 
+/// Without a record, it removes that of key.
+void store_record(std::vector<SharedRecordPointer>& records, RecordKey key, SharedRecordPointer record) {
+  auto position = std::ranges::lower_bound(records, key, {}, &SharedRecord::key);
+  if (position != records.end() && (*position)->key == key) {
+    position = records.erase(position);
+  }
+  if (record) {
+    records.insert(position, std::move(record));
+  }
+}
+
 /// Replaces each of records that lacks its data by the equal one of source, whose data is present or may be on its way.
 /// Returns true if it has replaced any.
 bool share_records(std::vector<SharedRecordPointer>& records, const RecordSet& source) {
@@ -56,10 +67,10 @@ WorldVersionPointer WorldVersion::apply_update(const FeedUpdate& update, const W
   for (const SessionSnapshot& snapshot : update.sessions) {
     is_consistent = is_consistent && next->apply_session_snapshot(snapshot);
   }
+  is_consistent = is_consistent && next->apply_record_changes(update.record_changes);
   for (const OmittedRecords& omitted : update.omitted_records) {
     is_consistent = is_consistent && next->apply_omitted_records(omitted);
   }
-  is_consistent = is_consistent && next->apply_record_changes(update.record_changes);
   next->complete_records(std::array{this, other_version});
   return is_consistent && are_cells_valid && are_inputs_valid ? next : nullptr;
 }
@@ -120,48 +131,48 @@ bool WorldVersion::apply_session_snapshot(const SessionSnapshot& snapshot) {
   return true;
 }
 
-bool WorldVersion::apply_omitted_records(const OmittedRecords& omitted) {
-  const auto [index, is_found] = search_id(session_ids_, omitted.session_id);
-  if (!is_found || omitted.records.size() > account_record_count_max) {
+bool WorldVersion::try_edit_records(SessionId session_id, const auto& try_edit) {
+  const auto [index, is_found] = search_id(session_ids_, session_id);
+  if (!is_found) {
     return false;
   }
-  std::vector<SharedRecordPointer> records;
-  for (const auto [key, digest, size] : omitted.records) {
-    if (size > record_size_max || (!records.empty() && key <= records.back()->key)) {
-      return false;
-    }
-    records.push_back(std::make_shared<SharedRecord>(SharedRecord{key, digest, size}));
+  RecordSetPointer& record_set = sessions_[index].records;
+  auto records = record_set ? record_set->get_shared_records() : std::vector<SharedRecordPointer>();
+  if (!try_edit(records) || records.size() > account_record_count_max) {
+    return false;
   }
-  sessions_[index].records = std::make_shared<RecordSet>(std::move(records));
-  incomplete_session_ids_.push_back(omitted.session_id);
+  record_set = std::make_shared<RecordSet>(std::move(records));
   return true;
+}
+
+bool WorldVersion::apply_omitted_records(const OmittedRecords& omitted) {
+  incomplete_session_ids_.push_back(omitted.session_id);
+  return try_edit_records(omitted.session_id, [&](std::vector<SharedRecordPointer>& records) {
+    for (const auto [key, digest, size] : omitted.records) {
+      if (size > record_size_max) {
+        return false;
+      }
+      store_record(records, key, std::make_shared<SharedRecord>(SharedRecord{key, digest, size}));
+    }
+    return true;
+  });
 }
 
 bool WorldVersion::apply_record_changes(std::span<const RecordChange> changes) {
   for (auto change = changes.begin(); change != changes.end();) {
     const SessionId session_id = change->session_id;
-    const auto [index, is_found] = search_id(session_ids_, session_id);
-    if (!is_found) {
+    const auto try_apply_changes = [&](std::vector<SharedRecordPointer>& records) {
+      for (; change != changes.end() && change->session_id == session_id; ++change) {
+        if (change->data && change->data->size() > record_size_max) {
+          return false;
+        }
+        store_record(records, change->key, change->data ? create_shared_record(change->key, *change->data) : nullptr);
+      }
+      return true;
+    };
+    if (!try_edit_records(session_id, try_apply_changes)) {
       return false;
     }
-    RecordSetPointer& record_set = sessions_[index].records;
-    auto records = record_set ? record_set->get_shared_records() : std::vector<SharedRecordPointer>();
-    for (; change != changes.end() && change->session_id == session_id; ++change) {
-      if (change->data && change->data->size() > record_size_max) {
-        return false;
-      }
-      auto position = std::ranges::lower_bound(records, change->key, {}, &SharedRecord::key);
-      if (position != records.end() && (*position)->key == change->key) {
-        position = records.erase(position);
-      }
-      if (change->data) {
-        records.insert(position, create_shared_record(change->key, *change->data));
-      }
-    }
-    if (records.size() > account_record_count_max) {
-      return false;
-    }
-    record_set = std::make_shared<RecordSet>(std::move(records));
   }
   return true;
 }

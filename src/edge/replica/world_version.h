@@ -100,6 +100,8 @@ class WorldVersion {
   [[nodiscard]] bool apply_cell_change(const CellChange& change);
   void apply_input(const FeedInput& input);
   [[nodiscard]] bool apply_session_snapshot(const SessionSnapshot& snapshot);
+  /// Passes try_edit a copy of the session's shared records. Returns false if it does, or if the result is invalid.
+  [[nodiscard]] bool try_edit_records(SessionId session_id, const auto& try_edit);
   [[nodiscard]] bool apply_omitted_records(const OmittedRecords& omitted);
   [[nodiscard]] bool apply_record_changes(std::span<const RecordChange> changes);
   /// Adds the records that have been fetched, or that sources have, to the incomplete sessions. A source may be null.

@@ -45,6 +45,7 @@ class UpdateBuilder {
     SiteNeighborhood sites;
     Bytes inputs;
     bool can_fetch_records = false;
+    std::size_t change_allowance = 0;  ///< The bytes of changed records that the next update may hold.
     /// The sessions whose accounts the next update restates, each with the tick as of which the edge probably has it.
     std::map<SessionId, Tick> restated_accounts;
     std::vector<std::pair<SessionId, RecordKey>> changed_records;
@@ -55,7 +56,8 @@ class UpdateBuilder {
   [[nodiscard]] Edge* find_edge(BootId boot_id);
   void add_session_snapshot(BootId boot_id, Edge& edge, SessionId session_id, Tick known_tick);
   void add_record_changes();
-  void write_records(Edge& edge, FeedUpdate& update) const;
+  void write_changed_records(Edge& edge, FeedUpdate& update) const;
+  void write_restated_accounts(Edge& edge, FeedUpdate& update) const;
 
   const LogicState& state_;
   std::vector<FeedNode> members_;
