@@ -77,4 +77,14 @@ Raising it only for a fourfold rise gave 115,300 in four runs. Runs differ by up
 
 ## What remains
 
-Timers lower the time limit, but [are not bounded](apply-time-limit.md#timers-stay-unbounded), and neither are the closes of expired sessions. The work that a join causes in the feed is not measured.
+Timers lower the time limit, but [are not bounded](apply-time-limit.md#timers-stay-unbounded). A batch is not divided either. Both were considered again, and each option changes what released rules observe:
+
+| Option | Why not |
+| --- | --- |
+| A count of timers per entry | An input would see an overdue timer, and `set_timer` promises the first entry at or after its tick. |
+| The same, and inputs wait for the backlog | Periodic timers that fill the ticks would starve the inputs. Timers of one tick would see different ticks. |
+| The rules stay at one tick while several entries run its timers | The ticks of acknowledgements, commands and events would differ from `World::get_tick()`. |
+| Separate entries for the ticks of an outage | At 95% load that takes 19 times the outage, whereas one entry lets periodic timers skip periods. |
+| A batch in several entries | Inputs would run between two of its commands, and a backup could hold half of it. |
+
+The work that a join causes in the feed is not measured. A feed node that postponed arrivals would build other versions than its peers, and an edge takes a session that is missing from a later version for a detached one.

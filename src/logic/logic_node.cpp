@@ -37,6 +37,8 @@ constexpr TickCount reconnection_tick_count = ticks_per_second / 2;
 /// A member can announce another address while no entry commits.
 constexpr Duration members_refresh_interval = 100ms;
 constexpr std::size_t commit_latency_count_max = 4096;
+/// A seal submits the closes of this many sessions, however many wait.
+constexpr std::size_t finished_close_count_max = 1024;
 /// The time for which a leader awaits the silent voters of a dispute. It doubles with each transfer.
 constexpr Duration dispute_yield_interval_min = 400ms;
 constexpr Duration dispute_yield_interval_max = 5s;
@@ -200,10 +202,10 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     broadcast_report();
   }
 
+  /// The log does not wait for a learner's trial, whose result saves it the migration at the activation.
   void repeat_peer_trial(const MigrationTrial& trial) {
     if (trial.version > state_.get_rules_version() && trial.version == replica_.get_report().rules_version_max &&
-        trial.state_tick == state_.get_tick() && trial.state_tick != rollout_.get_trial().state_tick &&
-        has_voter(consensus_.get_members(), settings_.consensus.node_id)) {
+        trial.state_tick == state_.get_tick() && trial.state_tick != rollout_.get_trial().state_tick) {
       run_migration_trial();
     }
   }
@@ -560,7 +562,8 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
          operator_requests_->take_commands(now_, feed_lags.empty() ? TickCount{} : feed_lags.back())) {
       accept_commands(encode_message(command));
     }
-    for (const SessionId session_id : state_.get_backend().logins.get_closing_sessions()) {
+    for (const SessionId session_id :
+         state_.get_backend().logins.get_closing_sessions() | std::views::take(finished_close_count_max)) {
       accept_commands(encode_message(Command(FinishCloseCommand{session_id})));
     }
     const TickEntry header{.tick = last_sealed_tick_,

@@ -291,6 +291,81 @@ TEST(LargeMigration, trial_copies_no_unchanged_entity) {
   EXPECT_LT(game.heap_size, start_size + entity_count * sizeof(Entity));
 }
 
+TEST(LargeMigration, activation_takes_the_result_of_a_current_trial_which_equals_a_replay) {
+  struct NextGame final : MarkerGame {
+    [[nodiscard]] std::uint32_t get_rules_version() const override { return 2; }
+    [[nodiscard]] const GameLogic* get_previous_rules() const override { return previous_rules; }
+    void migrate_state(World& world, std::span<const EntityId> ids) const override {
+      ++call_count;
+      SeededRandom random(seed);
+      for (std::size_t step = 0; step < 2 * ids.size(); ++step) {
+        const EntityId id = step < ids.size() ? ids[step] : game_entity_bit | random() % 400;
+        const Entity* entity = world.find_entity(id);
+        const WorldPosition position{static_cast<std::int32_t>(random() % 30'000), entity != nullptr ? 1 : 0};
+        switch (random() % (seed % 2 == 0 ? 6 : 7)) {
+          case 0:
+            world.remove_entity(id);
+            break;
+          case 1:
+            world.set_timer(id, world.get_tick() + random() % 100);
+            break;
+          case 2:
+            world.put_record(random() % 3, random() % 8, encode_message(world.get_tick() + step));
+            std::ignore = world.emit_event(encode_message(id));
+            break;
+          case 6:
+            for (const Entity& other : copy_entities(world.find_nearest(position, 1000, 1))) {
+              world.put_entity({.id = other.id, .position = position});
+            }
+            break;
+          default:
+            world.put_entity({.id = id, .position = position});
+        }
+      }
+    }
+
+    const GameLogic* previous_rules = nullptr;
+    std::uint64_t seed = 0;
+    mutable std::size_t call_count = 0;
+  } game;
+  LargeWorld world(300);
+  world.apply_commands({});
+  game.previous_rules = &world.game;
+  for (; game.seed < 20; ++game.seed) {
+    const bool is_trial_outdated = game.seed >= 18;
+    const auto migrate_world = [&](bool has_trial) {
+      LogicState state(game.get_profile(), game);
+      state.restore_snapshot(world.state.save_snapshot());
+      game.call_count = 0;
+      EXPECT_TRUE(!has_trial || state.try_migration());
+      if (is_trial_outdated) {
+        std::ignore = state.apply_entry({.tick = state.get_tick() + 1, .clock_epoch = 1});
+      }
+      std::ignore = state.apply_entry({.tick = state.get_tick() + 5, .clock_epoch = 1, .rules_version = 2});
+      EXPECT_EQ(game.call_count, has_trial && is_trial_outdated ? 2U : 1U);
+      return std::pair(state.get_hash(), state.save_snapshot());
+    };
+    EXPECT_EQ(migrate_world(true), migrate_world(false)) << "seed=" << game.seed;
+  }
+}
+
+TEST(ColdCopy, timers_keep_their_remaining_time_through_the_jump_of_the_tick_from_format_9_on) {
+  for (const FormatVersion version : {8, 9}) {
+    LogicScript script;
+    script.format_version = version;
+    script.apply_commands({make_join(1, 1)});
+    const_cast<EntityStore&>(script.state.get_entities()).set_timer(game_entity_bit | 7U, script.state.get_tick() + 50);
+    script.apply_commands({AdvanceClockCommand{1, 1000}});
+    script.apply_commands({});
+    script.apply_commands({}, 1031 - script.state.get_tick().get_value());
+    script.state.restore_snapshot(script.state.save_snapshot());
+    script.apply_commands({}, 46);
+    EXPECT_EQ(script.state.get_entities().get_timer_count(), version == 9 ? 1U : 0U);
+    script.apply_commands({});
+    EXPECT_EQ(script.state.get_entities().get_timer_count(), 0U);
+  }
+}
+
 TEST(LargeSnapshot, log_snapshot_waits_for_a_backup_instead_of_finishing_it_at_once) {
   LargeWorld world(200'000);
   SnapshotWriter writer(world.state);

@@ -166,7 +166,9 @@ TEST_F(LogicStateTest, state_shrinks_back_after_sessions_expire) {
   for (SessionId id = 100; id < 1100; ++id) {
     apply_commands({make_join(id, 10, {static_cast<std::int32_t>(id) * 999, 0}), make_tap(id, 1)});
   }
-  apply_entries_with_connected_edge(2 * session_timeout_entry_count + tombstone_entry_count);
+  apply_entries_with_connected_edge(2 * session_timeout_entry_count);
+  finish_closes();
+  apply_entries_with_connected_edge(tombstone_entry_count + expiry_slice_count);
   LogicScript unused;
   unused.apply_entries_with_connected_edge(1);
   EXPECT_EQ(state.save_snapshot().size(), unused.state.save_snapshot().size());

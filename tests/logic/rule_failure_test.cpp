@@ -250,7 +250,7 @@ TEST_F(MigrationTrialTest, is_repeated_by_a_member_that_skipped_a_failed_one) {
   expect_rules_version(1);
 }
 
-TEST_F(MigrationTrialTest, has_the_tick_of_the_activation) {
+TEST_F(MigrationTrialTest, has_one_tick_on_all_nodes_and_is_not_repeated_by_the_activation) {
   std::vector<api::Tick> ticks;
   for (std::size_t index = 0; index < node_count; ++index) {
     builds[index].on_migration = [&, call_count = 0](const World& world) mutable {
@@ -262,7 +262,7 @@ TEST_F(MigrationTrialTest, has_the_tick_of_the_activation) {
   }
   roll_out_builds();
   expect_rules_version(2);
-  EXPECT_EQ(ticks, std::vector(2 * node_count, ticks.at(0)));
+  EXPECT_EQ(ticks, std::vector(node_count, ticks.at(0)));
 }
 
 TEST_F(MigrationTrialTest, member_that_fails_in_it_causes_no_frame_gap) {

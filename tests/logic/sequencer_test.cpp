@@ -253,7 +253,8 @@ TEST_F(IndexedInputTest, inputs_reach_their_sessions_after_expiries_in_flight) {
   const std::size_t previous_session_count = state.get_sessions().get_session_count();
   const std::size_t input_count = apply_all_inputs_behind({});
   EXPECT_LT(input_count, previous_session_count);
-  EXPECT_GE(input_count, state.get_sessions().get_session_count());
+  EXPECT_GE(input_count,
+            state.get_sessions().get_session_count() - state.get_backend().logins.get_closing_sessions().size());
   EXPECT_EQ(find_session(session_count - 7)->inputs.input_sequence, 2U);
 }
 

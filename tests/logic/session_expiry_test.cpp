@@ -95,6 +95,30 @@ TEST_F(SessionExpiry, a_session_is_detached_while_it_has_no_instance) {
   EXPECT_EQ(sessions.count_detached_sessions(), 2U);
 }
 
+TEST(MassExpiry, leaves_most_closes_to_the_budget_of_the_leader_from_format_9_on) {
+  constexpr std::size_t session_count = 100 * expiry_slice_count;
+  for (const FormatVersion version : {8, 9}) {
+    LogicScript script;
+    script.format_version = version;
+    std::vector<Command> commands;
+    for (std::uint32_t id = 1; id <= session_count; ++id) {
+      commands.emplace_back(make_join(id, 1));
+    }
+    script.apply_entries_with_connected_edge(1);
+    script.apply_commands(commands);
+    const SessionTable& sessions = script.state.get_sessions();
+    std::size_t closed_count_max = 0;
+    for (std::uint64_t index = 0; index < session_timeout_entry_count + 20 * expiry_slice_count; ++index) {
+      const std::size_t previous_count = sessions.get_session_count();
+      script.apply_entries_with_connected_edge(1);
+      closed_count_max = std::max(closed_count_max, previous_count - sessions.get_session_count());
+    }
+    EXPECT_EQ(closed_count_max, version == 9 ? 4U : 100U);
+    script.finish_closes();
+    EXPECT_EQ(sessions.get_session_count(), 0U);
+  }
+}
+
 TEST_F(SessionExpiry, ignores_disconnected_edges_in_entries_of_version_7) {
   for (std::uint64_t index = 0; index < session_timeout_entry_count + 2 * expiry_slice_count; ++index) {
     state.apply_entry({.version = 7, .tick = state.get_tick() + 1, .clock_epoch = 1});

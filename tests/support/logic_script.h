@@ -46,6 +46,15 @@ class LogicScript {
     }
   }
 
+  /// Applies an entry that removes the closing sessions, as a leader does.
+  void finish_closes() {
+    std::vector<Command> commands;
+    for (const SessionId session_id : state.get_backend().logins.get_closing_sessions()) {
+      commands.emplace_back(FinishCloseCommand{session_id});
+    }
+    apply_commands(commands);
+  }
+
   [[nodiscard]] const Session* find_session(SessionId session_id) const {
     return state.get_sessions().find(session_id);
   }

@@ -1,8 +1,11 @@
 #include "logic/state/trial_world.h"
 
-#include "logic/state/rules_world.h"
-
 namespace twinrender {
+namespace {
+
+constexpr std::size_t prefetch_batch_size = 32;
+
+}  // namespace
 
 TrialWorld::TrialWorld(const EntityStore& entities, const BackendState& backend, std::int32_t view_range_cm)
     : entities_(entities), view_range_cm_(view_range_cm) {
@@ -13,18 +16,38 @@ const Entity* TrialWorld::find_entity(EntityId id) const {
   if (copy_) {
     return copy_->find_entity(id);
   }
-  const ChangedEntity* change = changes_.find(id);
-  if (change == nullptr) {
-    return entities_.find_entity(id);
+  prefetch_successors(id);
+  return find_changed_entity(id);
+}
+
+const Entity* TrialWorld::find_changed_entity(EntityId id) const {
+  const Entity* stored = entities_.find_entity(id);
+  ChangeNumber number = 0;
+  if (stored != nullptr && !change_numbers_.empty()) {
+    number = change_numbers_[entities_.get_record_index(id)];
+  } else if (const NewEntity* created = stored == nullptr ? new_entities_.find(id) : nullptr) {
+    number = created->change_number;
   }
-  return change->value ? &*change->value : nullptr;
+  if (number == 0) {
+    return stored;
+  }
+  const Change& change = changes_[number - 1];
+  return change.kind == ChangeKind::put ? &change.entity : nullptr;
+}
+
+void TrialWorld::prefetch_successors(EntityId id) const {
+  const std::span ids = std::span(listed_ids_).subspan(prefetch_index_);
+  if (ids.size() >= 2 * prefetch_batch_size && id >= ids.front() && id <= ids[2 * prefetch_batch_size - 1]) {
+    entities_.prefetch_entities(ids.subspan(prefetch_batch_size, prefetch_batch_size));
+    prefetch_index_ += prefetch_batch_size;
+  }
 }
 
 std::vector<const Entity*> TrialWorld::find_nearest(WorldPosition center, std::int32_t range_cm,
                                                     std::size_t count_max) const {
-  if (!copy_ && !changes_.get_records().empty()) {
+  if (!copy_ && changes_.size() > 0) {
     EntityStore copy(view_range_cm_);
-    for (const EntityId id : list_entity_ids()) {
+    for (const EntityId id : collect_entity_ids()) {
       copy.store_entity(*find_entity(id));
     }
     copy.begin_tick(get_tick());
@@ -43,35 +66,82 @@ std::vector<NearbyEntity> TrialWorld::find_nearest_at_tick_start(WorldPosition c
 void TrialWorld::put_entity(const Entity& entity) {
   if (is_avatar(entity.id) && find_entity(entity.id) == nullptr) {
     // The entry that activates the rules may activate the newest format too.
+    has_refused_avatar_ = true;
     throw_unknown_avatar(entity.id);
   }
-  copy_ ? copy_->store_entity(entity) : record_change(entity.id, entity);
+  const Change change{entity};
+  record_change(change);
+  if (copy_) {
+    copy_->store_entity(change.entity);
+  }
 }
 
 void TrialWorld::remove_entity(EntityId id) {
-  if (!is_avatar(id)) {
-    copy_ ? copy_->erase_entity(id) : record_change(id, std::nullopt);
+  if (is_avatar(id)) {
+    return;
+  }
+  record_change({.entity = {.id = id}, .kind = ChangeKind::removal});
+  if (copy_) {
+    copy_->erase_entity(id);
   }
 }
 
-void TrialWorld::record_change(EntityId id, const std::optional<Entity>& value) {
-  ChangedEntity* change = changes_.find(id);
-  (change != nullptr ? *change : changes_.insert({id})).value = value;
+void TrialWorld::set_timer(EntityId id, api::Tick tick) {
+  changes_.push_back({{.id = id}, tick, ChangeKind::timer});
 }
 
-std::vector<EntityId> TrialWorld::list_entity_ids() const {
-  std::vector<EntityId> ids = (copy_ ? *copy_ : entities_).list_entity_ids();
-  if (copy_ || changes_.get_records().empty()) {
+void TrialWorld::record_change(const Change& change) {
+  const EntityId id = change.entity.id;
+  change_numbers_.resize(entities_.get_entity_count());
+  ChangeNumber* number = nullptr;
+  if (entities_.find_entity(id) != nullptr) {
+    number = &change_numbers_[entities_.get_record_index(id)];
+  } else {
+    NewEntity* created = new_entities_.find(id);
+    number = &(created != nullptr ? *created : new_entities_.insert({id})).change_number;
+  }
+  if (*number != 0 && change.kind == ChangeKind::put && changes_[*number - 1].kind == ChangeKind::put) {
+    changes_[*number - 1] = change;
+  } else {
+    changes_.push_back(change);
+    *number = static_cast<ChangeNumber>(changes_.size());
+  }
+}
+
+const std::vector<EntityId>& TrialWorld::list_entity_ids() {
+  prefetch_index_ = 0;
+  return listed_ids_ = collect_entity_ids();
+}
+
+std::vector<EntityId> TrialWorld::collect_entity_ids() const {
+  std::vector<EntityId> ids = entities_.list_entity_ids();
+  if (changes_.size() == 0) {
     return ids;
   }
-  std::erase_if(ids, [this](EntityId id) { return changes_.find(id) != nullptr; });
-  for (const ChangedEntity& change : changes_.get_records()) {
-    if (change.value) {
-      ids.push_back(change.id);
+  std::ranges::transform(new_entities_.get_records(), std::back_inserter(ids), &NewEntity::id);
+  std::erase_if(ids, [this](EntityId id) { return find_changed_entity(id) == nullptr; });
+  if (!new_entities_.get_records().empty()) {
+    std::ranges::sort(ids);
+  }
+  return ids;
+}
+
+void TrialWorld::apply_changes(RulesWorld& world) {
+  const auto ids = std::views::transform(changes_.get_values(), [](const Change& change) { return change.entity.id; });
+  for (std::size_t index = 0; index < changes_.size(); ++index) {
+    if (index % prefetch_batch_size == 0) {
+      world.get_entities().prefetch_entities(ids | std::views::drop(index) | std::views::take(prefetch_batch_size));
+    }
+    const Change& change = changes_[index];
+    if (change.kind == ChangeKind::put) {
+      world.put_entity(change.entity);
+    } else if (change.kind == ChangeKind::removal) {
+      world.remove_entity(change.entity.id);
+    } else {
+      world.set_timer(change.entity.id, change.timer_tick);
     }
   }
-  std::ranges::sort(ids);
-  return ids;
+  world.apply_effects(take_effects());
 }
 
 }  // namespace twinrender

@@ -1,12 +1,11 @@
 #pragma once
 
-#include "logic/backend/effect_world.h"
-#include "logic/state/entity_store.h"
+#include "logic/state/rules_world.h"
 
 namespace twinrender {
 
 /// The world in which a migration is tried, at the tick after that of entities. It changes neither store. The log waits
-/// for the trial, so it holds only the changed entities, and copies the others only if a query needs their index.
+/// for the trial, so it holds only the changes, and copies the other entities only if a query needs their index.
 class TrialWorld final : public EffectWorld {
  public:
   TrialWorld(const EntityStore& entities, const BackendState& backend, std::int32_t view_range_cm);
@@ -19,24 +18,51 @@ class TrialWorld final : public EffectWorld {
                                                                      std::size_t count_max) const override;
   void put_entity(const Entity& entity) override;
   void remove_entity(EntityId id) override;
-  /// The rules cannot read a timer.
-  void set_timer(EntityId /*id*/, api::Tick /*tick*/) override {}
+  void set_timer(EntityId id, api::Tick tick) override;
 
-  /// Returns every id in ascending order.
-  [[nodiscard]] std::vector<EntityId> list_entity_ids() const;
+  /// Returns every id in ascending order. The result is valid until the next call.
+  [[nodiscard]] const std::vector<EntityId>& list_entity_ids();
+  /// Returns false if the rules may have acted otherwise in a log format that ignores an unknown avatar.
+  [[nodiscard]] bool is_format_independent() const { return !has_refused_avatar_; }
+  /// Leaves world as the same calls would have, to the order of its tables. Requires that world has the trial's tick,
+  /// and is otherwise as it was at the construction.
+  void apply_changes(RulesWorld& world);
 
  private:
-  struct ChangedEntity {
-    EntityId id = 0;
-    std::optional<Entity> value;
+  enum class ChangeKind : std::uint8_t { put, removal, timer };
+
+  struct Change {
+    Entity entity;  ///< Only a put has more than its id.
+    api::Tick timer_tick = 0;
+    ChangeKind kind = ChangeKind::put;
   };
 
-  void record_change(EntityId id, const std::optional<Entity>& value);
+  /// 1 plus the index in changes_ of an entity's last put or removal, or 0 without one.
+  using ChangeNumber = std::uint32_t;
+
+  struct NewEntity {
+    EntityId id = 0;
+    ChangeNumber change_number = 0;
+  };
+
+  /// Returns the entity without regard to copy_.
+  [[nodiscard]] const Entity* find_changed_entity(EntityId id) const;
+  [[nodiscard]] std::vector<EntityId> collect_entity_ids() const;
+  /// A migration mostly visits the entities in the order of listed_ids_, so this loads those after id.
+  void prefetch_successors(EntityId id) const;
+  void record_change(const Change& change);
 
   const EntityStore& entities_;
   std::int32_t view_range_cm_;
-  IdTable<ChangedEntity> changes_;
-  /// Once it is present, it has all entities, and changes_ no longer counts.
+  /// In the order of the calls, except that a put replaces its entity's last change if that is a put too.
+  ChunkedVector<Change> changes_;
+  /// By the record index of entities_. It is empty until the first put or removal.
+  std::vector<ChangeNumber> change_numbers_;
+  IdTable<NewEntity> new_entities_;
+  bool has_refused_avatar_ = false;
+  std::vector<EntityId> listed_ids_;
+  mutable std::size_t prefetch_index_ = 0;  ///< In listed_ids_, of the last batch that has been prefetched.
+  /// Once it is present, it has all entities.
   mutable std::optional<EntityStore> copy_;
 };
 
