@@ -132,8 +132,9 @@ std::optional<PlanePosition> EmulatedLink::measure_position(Duration time) {
     previous_fix_ = scenario_.get_projection().project(*settings.reported_position);
   } else if (!previous_fix_ || !draw_percent(parameters.position_stale_percent)) {
     PlanePosition& fix = previous_fix_.emplace(player_.get_position(to_seconds(time) - parameters.position_delay_s));
-    fix.east_m += random_.draw_normal(parameters.position_noise_m);
-    fix.north_m += random_.draw_normal(parameters.position_noise_m);
+    const PlanePosition noise{random_.draw_normal(parameters.position_noise_m),
+                              random_.draw_normal(parameters.position_noise_m)};
+    fix = fix + position_error_.advance_to(to_seconds(time), noise, parameters);
     if (random_.draw_bernoulli(parameters.position_outlier_percent / 100)) {
       const double angle = random_.draw_uniform(0, 2 * std::numbers::pi);
       fix.east_m += parameters.position_outlier_m * std::sin(angle);

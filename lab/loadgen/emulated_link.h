@@ -4,6 +4,7 @@
 
 #include "loadgen/link_interruptions.h"
 #include "protocol/seeded_random.h"
+#include "scenario/position_error.h"
 
 namespace twinrender {
 
@@ -67,6 +68,7 @@ class EmulatedLink {
   Duration next_position_time_ = Duration::min();
   Duration impairment_time_ = distant_past.time_since_epoch();
   std::optional<PlanePosition> previous_fix_;
+  PositionError position_error_;
   std::array<Channel, 2> channels_;
 };
 

@@ -22,6 +22,7 @@ inline constexpr auto link_keys = std::to_array<LinkKey>({
     {"loss_burst_packets", &LinkParameters::loss_burst_packets, 1, 1e6},
     {"duplicate_percent", &LinkParameters::duplicate_percent, 0, 100},
     {"position_noise_m", &LinkParameters::position_noise_m, 0, 10'000},
+    {"position_correlation_s", &LinkParameters::position_correlation_s, 0, scenario_limits::time_max_s},
     {"position_outlier_percent", &LinkParameters::position_outlier_percent, 0, 100},
     {"position_outlier_m", &LinkParameters::position_outlier_m, 0, 100'000},
     {"bandwidth_kbit_per_s", &LinkParameters::bandwidth_kbit_per_s, 0, 1e8},

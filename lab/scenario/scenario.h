@@ -82,6 +82,8 @@ struct LinkParameters {
   double position_delay_s = 0;
   double position_stale_percent = 0;
   double position_missing_percent = 0;
+  /// The time constant of the error of position_noise_m. With 0, the errors of all fixes are independent.
+  double position_correlation_s = 0;
 };
 
 enum class LinkDirection : std::uint8_t { uplink, downlink };

@@ -10,8 +10,12 @@ struct StayerCounts {
 };
 
 /// Plays the boundary preset, checks what every policy must keep, and counts the handovers of those who stay.
-std::pair<StayerCounts, Evaluation> play_boundary(SelectionPolicy policy) {
+std::pair<StayerCounts, Evaluation> play_boundary(SelectionPolicy policy, bool has_independent_error) {
   Scenario scenario = generate_scenario({.preset = Preset::boundary, .player_count = 40, .duration_s = 60});
+  if (has_independent_error) {
+    scenario.link.position_noise_m = 25;
+    scenario.link.position_correlation_s = 0;
+  }
   scenario.client.selection_policy = policy;
   SimulatedCluster cluster(scenario, get_tiny_game(), {.state_check_interval = ticks_per_second});
   cluster.run_to_end();
@@ -28,16 +32,25 @@ std::pair<StayerCounts, Evaluation> play_boundary(SelectionPolicy policy) {
   return {counts, std::move(evaluation)};
 }
 
-TEST(Boundary, damping_ends_the_ping_pong) {
-  const auto [undamped_counts, undamped_evaluation] = play_boundary(SelectionPolicy::undamped);
+void expect_damping(bool has_independent_error) {
+  const auto [undamped_counts, undamped_evaluation] = play_boundary(SelectionPolicy::undamped, has_independent_error);
   EXPECT_GT(undamped_evaluation.get_figure("return_percent"), 50);
   for (const SelectionPolicy policy : {SelectionPolicy::predictive, SelectionPolicy::hysteresis}) {
-    const auto [counts, evaluation] = play_boundary(policy);
+    const auto [counts, evaluation] = play_boundary(policy, has_independent_error);
     EXPECT_LE(counts.peak_count, 1);
-    EXPECT_LE(10 * counts.handover_count, undamped_counts.handover_count);
+    // A correlated error crosses the boundary less often, so the undamped policy has fewer handovers too.
+    EXPECT_LE((has_independent_error ? 10 : 4) * counts.handover_count, undamped_counts.handover_count);
     EXPECT_LE(evaluation.get_figure("overdue_percent").value(), 5);
     EXPECT_EQ(evaluation.get_figure("return_percent"), 0);
   }
+}
+
+TEST(Boundary, damping_ends_the_ping_pong) {
+  expect_damping(true);
+}
+
+TEST(Boundary, damping_ends_the_ping_pong_with_the_correlated_error_of_the_preset) {
+  expect_damping(false);
 }
 
 TEST(Boundary, position_outliers_move_nobody) {

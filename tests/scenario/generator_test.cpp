@@ -153,19 +153,24 @@ TEST_F(GeneratorTest, arrival_burst_reaches_a_loaded_site_within_one_second) {
 }
 
 TEST_F(GeneratorTest, boundary_has_stayers_and_leavers) {
-  const Scenario scenario = generate_and_load({.preset = Preset::boundary});
-  EXPECT_EQ(scenario.link.position_noise_m, 25);
+  Scenario scenario = generate_and_load({.preset = Preset::boundary});
+  EXPECT_EQ(scenario.link.position_noise_m, 15);
+  EXPECT_EQ(scenario.link.position_correlation_s, 5);
   std::set<double> backhauls_ms;
   for (const ScenarioSite& site : scenario.sites) {
     backhauls_ms.insert(site.backhaul_ms);
   }
   EXPECT_THAT(backhauls_ms, testing::ElementsAre(1, 8));
-  const SelectionFigures stayers = play_scenario(scenario, "stay");
-  EXPECT_EQ(stayers.player_count, 300);
-  EXPECT_EQ(stayers.repeating_player_count, 0);
-  const SelectionFigures leavers = play_scenario(scenario, "leave");
-  EXPECT_GE(leavers.handover_count, 90);
-  EXPECT_LE(leavers.overdue_count, 5);
+  for (const LinkParameters& link :
+       {scenario.link, LinkParameters{.position_noise_m = 25, .position_outlier_percent = 0.5}}) {
+    scenario.link = link;
+    const SelectionFigures stayers = play_scenario(scenario, "stay");
+    EXPECT_EQ(stayers.player_count, 300);
+    EXPECT_EQ(stayers.repeating_player_count, 0);
+    const SelectionFigures leavers = play_scenario(scenario, "leave");
+    EXPECT_GE(leavers.handover_count, 90);
+    EXPECT_LE(leavers.overdue_count, 5);
+  }
 }
 
 TEST_F(GeneratorTest, faults_cover_every_action_and_target_and_heal_in_between) {

@@ -37,14 +37,56 @@ TEST(SelectionGuardsTest, heavy_noise_damps_stayers_without_delaying_leavers) {
   }
 }
 
-// See docs/known-issues.md.
-TEST(KnownIssue, handovers_of_vehicles_are_not_overdue_with_25_m_of_position_noise) {
-  for (const auto& [family, spacing_m] : {std::pair(movement_families[1], 30), {movement_families[3], 200}}) {
-    SCOPED_TRACE(fmt::format("{}, spacing_m={}", family.name, spacing_m));
-    const SelectionFigures figures = play_scenario(make_movement_scenario(family, spacing_m, 25, 300, 7));
-    ASSERT_GT(figures.handover_count, 0);
-    EXPECT_KNOWN_FAILURE(EXPECT_LE(figures.get_overdue_percent(), 5));
+Scenario add_correlation(Scenario scenario, double position_correlation_s) {
+  scenario.link.position_correlation_s = position_correlation_s;
+  return scenario;
+}
+
+TEST(SelectionGuardsTest, players_who_stay_hand_over_at_most_once_in_30_s_with_15_m_of_correlated_error) {
+  const MovementFamily standing{.leg_min_s = 200, .leg_max_s = 200, .stop_probability = 1};
+  for (const double correlation_s : {5, 15, 60}) {
+    SCOPED_TRACE(fmt::format("correlation_s={}", correlation_s));
+    for (const auto& [scenario, id_prefix] : {std::pair(make_boundary_scenario(0.1, 0, 15, 300, 7), "stay"),
+                                              {make_boundary_scenario(20, 1.4, 15, 300, 7), "stay"},
+                                              {make_movement_scenario(standing, 30, 15, 300, 7), ""}}) {
+      const SelectionFigures figures = play_scenario(add_correlation(scenario, correlation_s), id_prefix);
+      EXPECT_GT(figures.handover_count, 0);
+      EXPECT_EQ(figures.repeating_player_count, 0);
+    }
   }
+}
+
+TEST(SelectionGuardsTest, riders_are_not_overdue_with_15_m_of_correlated_error) {
+  for (const MovementFamily& family : std::span(movement_families).subspan(1)) {
+    for (const double spacing_m : {30, 200, 2000}) {
+      SCOPED_TRACE(fmt::format("{}, spacing_m={}", family.name, spacing_m));
+      const Scenario scenario = add_correlation(make_movement_scenario(family, spacing_m, 15, 300, 7), 5);
+      EXPECT_LE(play_scenario(scenario).get_overdue_percent(), 5);
+    }
+  }
+}
+
+// See docs/known-issues.md.
+TEST(KnownIssue, walkers_are_not_overdue_with_15_m_of_correlated_error) {
+  const Scenario scenario = add_correlation(make_movement_scenario(movement_families[0], 200, 15, 1000, 7), 5);
+  EXPECT_KNOWN_FAILURE(EXPECT_LE(play_scenario(scenario).get_overdue_percent(), 5));
+}
+
+TEST(KnownIssue, standing_players_hand_over_at_most_once_in_30_s_with_25_m_of_correlated_error) {
+  const Scenario scenario = add_correlation(make_boundary_scenario(0.1, 0, 25, 300, 7), 5);
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(play_scenario(scenario, "stay").repeating_player_count, 0));
+}
+
+TEST(KnownIssue, handovers_of_vehicles_are_not_overdue_with_25_m_of_position_noise) {
+  const SelectionFigures figures = play_scenario(make_movement_scenario(movement_families[1], 30, 25, 300, 7));
+  ASSERT_GT(figures.handover_count, 0);
+  EXPECT_KNOWN_FAILURE(EXPECT_LE(figures.get_overdue_percent(), 5));
+}
+
+TEST(SelectionGuardsTest, shuttles_among_sites_200_m_apart_are_not_overdue_with_25_m_of_position_noise) {
+  const SelectionFigures figures = play_scenario(make_movement_scenario(movement_families[3], 200, 25, 300, 7));
+  ASSERT_GT(figures.handover_count, 0);
+  EXPECT_LE(figures.get_overdue_percent(), 5);
 }
 
 TEST(SelectionGuardsTest, prediction_keeps_riders_closer_than_hysteresis) {

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "scenario/generator/random_stream.h"
+#include "scenario/position_error.h"
 #include "scenario/site_load.h"
 
 namespace twinrender {
@@ -68,6 +69,7 @@ class SelectionTrial {
     std::map<std::string, TimePoint> departure_times;
     int misplaced_sample_count = 0;
     bool has_repeated = false;
+    PositionError position_error;
   };
 
   void play_player(const ScenarioPlayer& player) {
@@ -78,7 +80,7 @@ class SelectionTrial {
     for (int step = 0; get_time_s(now) < leave_s; ++step, now += step_duration) {
       if (step % steps_per_position == 0) {
         const PlanePosition position = player.get_position(get_time_s(now));
-        selector.add_position(now, add_noise(position));
+        selector.add_position(now, add_noise(now, position, session.position_error));
         if (step == 0) {
           session.serving_site = selector.rank_sites(1).front();
           selector.record_switch(now, session.serving_site.id);
@@ -101,10 +103,10 @@ class SelectionTrial {
 
   static double get_time_s(TimePoint time) { return time.time_since_epoch() / 1.0s; }
 
-  GeoPosition add_noise(PlanePosition position) {
+  GeoPosition add_noise(TimePoint now, PlanePosition position, PositionError& error) {
     const LinkParameters& link = scenario_.link;
-    position.east_m += link.position_noise_m * random_.draw(std::normal_distribution());
-    position.north_m += link.position_noise_m * random_.draw(std::normal_distribution());
+    const PlanePosition noise{random_.draw(std::normal_distribution()), random_.draw(std::normal_distribution())};
+    position = position + error.advance_to(get_time_s(now), noise * link.position_noise_m, link);
     if (random_.draw_chance(link.position_outlier_percent / 100)) {
       position = position + make_polar_offset(link.position_outlier_m, random_.draw_angle());
     }

@@ -99,7 +99,8 @@ Scenario generate_boundary(const GeneratorOptions& options) {
   }
 
   Scenario scenario = builder.finish_scenario();
-  scenario.link.position_noise_m = 25;
+  scenario.link.position_noise_m = 15;
+  scenario.link.position_correlation_s = 5;
   scenario.link.position_outlier_percent = 0.5;
   scenario.link.jitter_ms = 2;
   scenario.link.duplicate_percent = 2;

@@ -1,50 +1,64 @@
 #pragma once
 
+#include <vector>
+
 #include "client/sites/attempt_limiter.h"
 #include "client/sites/position_filter.h"
 
 namespace twinrender {
 
-/// Holds a player on its new site for damping_window, unless it has moved farther than the position noise can explain.
+/// Holds a player on its new site for damping_window, unless it has moved farther than the position error and a walk
+/// along the boundary can explain. See journal/site-selection.md.
 class DwellTimer {
  public:
   /// Call it after each sample.
   void record_position(TimePoint now, const PositionFilter& filter) {
-    const PlanePosition position = filter.get_position();
-    if (!filter.is_settled()) {
-      anchor_position_ = position;
-    } else if (get_distance_m(position, anchor_position_) > get_radius_m(filter)) {
-      // An estimate that jumps is no evidence of travel.
-      const bool is_continuous = get_distance_m(position, previous_position_) < get_radius_m(filter) / 2;
-      travel_time_ = is_continuous ? now : travel_time_;
-      anchor_position_ = position;
+    const PositionSample sample{now, filter.get_position()};
+    // An estimate that jumps is no evidence of travel.
+    const bool has_jumped =
+        get_distance_m(sample.position, std::exchange(previous_position_, sample.position)) >= get_radius_m(filter) / 2;
+    std::erase_if(track_, [&](const PositionSample& earlier) {
+      return has_jumped || !filter.is_settled() || now - earlier.time > damping_window;
+    });
+    // Each sample counts once, so the evidence ends when a rider stops.
+    if (std::erase_if(track_, [&](const PositionSample& earlier) { return has_left(now, filter, earlier); }) > 0) {
+      travel_time_ = now;
     }
-    previous_position_ = position;
+    if (track_.empty() || now - track_.back().time >= track_interval) {
+      track_.push_back(sample);
+    }
   }
 
-  void start(TimePoint now, const PositionFilter& filter) {
-    start_time_ = now;
-    start_position_ = filter.get_position();
-  }
+  void start(TimePoint now, const PositionFilter& filter) { start_ = {now, filter.get_position()}; }
 
-  [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
+  [[nodiscard]] TimePoint get_start_time() const { return start_.time; }
 
   [[nodiscard]] bool is_holding(TimePoint now, const PositionFilter& filter) const {
     const bool is_riding = now - travel_time_ < damping_window && filter.get_speed() > 0;
-    return now - start_time_ < damping_window && !is_riding &&
-           get_distance_m(filter.get_position(), start_position_) < get_radius_m(filter);
+    return now - start_.time < damping_window && !is_riding && !has_left(now, filter, start_);
   }
 
  private:
   static constexpr double radius_deviation_count = 7;
+  /// The assumed standard deviation per axis of a receiver's slowly varying error. It looks like motion, so
+  /// PositionFilter::get_noise_m() does not measure it.
+  static constexpr double drift_m = 15;
+  /// Along a straight line, on average.
+  static constexpr double walking_speed_m_per_s = 1;
+  static constexpr Duration track_interval = 2s;
 
-  static double get_radius_m(const PositionFilter& filter) { return radius_deviation_count * filter.get_noise_m(); }
+  static double get_radius_m(const PositionFilter& filter, Duration elapsed_time = {}) {
+    return std::max(radius_deviation_count * filter.get_noise_m(),
+                    radius_deviation_count * drift_m + walking_speed_m_per_s * to_seconds(elapsed_time));
+  }
 
-  TimePoint start_time_ = distant_past;
-  PlanePosition start_position_;
-  /// The anchor moves to the player whenever the player leaves the radius around it. travel_time_ is the last time.
-  PlanePosition anchor_position_;
-  TimePoint travel_time_ = distant_past;
+  static bool has_left(TimePoint now, const PositionFilter& filter, const PositionSample& earlier) {
+    return get_distance_m(filter.get_position(), earlier.position) > get_radius_m(filter, now - earlier.time);
+  }
+
+  PositionSample start_{distant_past};
+  std::vector<PositionSample> track_;     ///< Of the last damping_window, oldest first.
+  TimePoint travel_time_ = distant_past;  ///< When the player last left the radius around a sample of track_.
   PlanePosition previous_position_;
 };
 
