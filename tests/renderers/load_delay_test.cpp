@@ -1,6 +1,7 @@
 // The client follows the load delays that the edges state.
 #include "client/attempts/load_queue_filter.h"
 #include "renderers/engine_fixture.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -143,6 +144,74 @@ TEST_F(LoadDelayTest, a_first_frame_that_is_slow_on_every_edge_is_awaited_at_the
       },
       2s));
   EXPECT_EQ(count_admissions(), admission_count + 2);
+}
+
+class SlowFirstFrameTest : public LoadDelayTest {
+ protected:
+  /// Starts a player beside site_count edges, and returns at the time of its join.
+  void start_join(std::size_t site_count) {
+    spare_counts.assign(site_count, 8);
+    Scenario scenario = create_street(site_count, 30);
+    add_arrivals(scenario, 1, join_time_s, 0);
+    start_cluster(scenario);
+    cluster->advance_time(from_seconds(join_time_s));
+  }
+
+  /// Returns whether another edge serves the player within timeout. Each attempt's first frame takes frame_time.
+  bool run_until_switch(Duration frame_time, Duration timeout) {
+    const auto get_site_id = [&] { return std::string(cluster->get_player("p1").get_status().serving_site_id); };
+    return cluster->run_until(
+        [&, count = count_admissions(), site_id = get_site_id()]() mutable {
+          if (std::exchange(count, count_admissions()) != count_admissions()) {
+            next_step_times[RendererStep::frame] = frame_time;
+          }
+          return get_site_id() != site_id;
+        },
+        timeout);
+  }
+
+  void crash_serving_edge() { cluster->get_site(cluster->get_player("p1").get_status().serving_site_id).crash(); }
+};
+
+TEST_F(SlowFirstFrameTest, a_join_awaits_one_of_1500_ms_within_2_s) {
+  for (const std::size_t site_count : {1, 2, 4}) {
+    start_join(site_count);
+    EXPECT_TRUE(run_until_switch(1500ms, 2s)) << "site_count=" << site_count;
+  }
+}
+
+TEST_F(SlowFirstFrameTest, a_recovery_awaits_one_as_slow_as_that_of_the_join_at_the_first_edge) {
+  for (const std::size_t site_count : {2, 4}) {
+    for (const Duration frame_time : {1200ms, 1750ms}) {
+      SCOPED_TRACE(fmt::format("site_count={}, frame_time_ms={}", site_count, frame_time / 1ms));
+      start_join(site_count);
+      ASSERT_TRUE(run_until_switch(frame_time, 5s));
+      cluster->advance_time(500ms);
+      crash_serving_edge();
+      const std::uint64_t admission_count = count_admissions();
+      EXPECT_TRUE(run_until_switch(frame_time, 2s));
+      EXPECT_EQ(count_admissions(), admission_count + 1);
+    }
+  }
+}
+
+TEST_F(SlowFirstFrameTest, a_recovery_leaves_a_hung_renderer_in_time_after_a_slow_join) {
+  for (const Duration frame_time : {1200ms, 3000ms}) {
+    start_join(4);
+    ASSERT_TRUE(run_until_switch(frame_time, 5s));
+    cluster->advance_time(500ms);
+    const std::string site_id(cluster->get_player("p1").get_status().serving_site_id);
+    crash_serving_edge();
+    next_step_times[RendererStep::frame] = 1h;
+    EXPECT_TRUE(
+        cluster->run_until([&] { return cluster->get_player("p1").get_status().serving_site_id != site_id; }, 2s));
+  }
+}
+
+TEST_F(SlowFirstFrameTest, known_issue_a_join_awaits_one_of_1750_ms_within_2_s) {
+  start_join(2);
+  const bool has_joined = run_until_switch(1750ms, 2s);
+  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(has_joined));
 }
 
 TEST_F(LoadDelayTest, a_join_leaves_a_ready_renderer_that_hangs_in_its_first_frame) {

@@ -483,17 +483,30 @@ const Candidate* AttemptStateMachine::find_faster_destination(TimePoint now) {
   if (status.phase == StreamPhase::warming_up) {
     attempt_->warm_up_time = std::min(attempt_->warm_up_time, now);
   }
-  // A first frame may be as slow on every server, so each one that has been left quadruples the wait for the next.
-  if (status.phase == StreamPhase::warming_up && slow_first_frame_count_ > 0 &&
-      now - attempt_->warm_up_time < load_delay_tolerance * (1 << (2 * slow_first_frame_count_))) {
+  if (status.phase == StreamPhase::warming_up && now - attempt_->warm_up_time < get_first_frame_wait()) {
     return nullptr;
   }
   // A renderer that hangs in its first frame is left for another of its own server, if none else has been found.
-  const bool may_repeat = now - recovery_deadline / 2 > attempt_->warm_up_time && search_->is_last_attempt_due(now) &&
-                          !search_->is_last_attempt_due(attempt_->start_time);
+  const bool may_repeat = first_frame_duration_ && now - recovery_deadline / 2 > attempt_->warm_up_time &&
+                          search_->is_last_attempt_due(now) && !search_->is_last_attempt_due(attempt_->start_time);
   return search_->find_faster_server(now,
                                      may_repeat ? std::string_view{} : std::string_view(attempt_->destination.site.id),
                                      ready_delay, attempt_->start_time, get_search_criteria(now));
+}
+
+Duration AttemptStateMachine::get_first_frame_wait() const {
+  // A first frame may be as slow on every server, so each one that has been left quadruples the wait for the next.
+  const auto get_backoff = [](int count) { return load_delay_tolerance * (1 << (2 * count)); };
+  if (!first_frame_duration_) {
+    // Two slow first frames are likelier those of a slow game than of two hung renderers.
+    return slow_first_frame_count_ > 0 ? get_backoff(std::max(slow_first_frame_count_, 2)) : Duration{};
+  }
+  const Duration expected_wait = *first_frame_duration_ + load_delay_tolerance;
+  if (slow_first_frame_count_ > 0) {
+    return std::max(expected_wait, get_backoff(slow_first_frame_count_));
+  }
+  // If the expected duration misses the deadline, only another server can meet it.
+  return *first_frame_duration_ < recovery_deadline ? expected_wait : Duration{};
 }
 
 SearchCriteria AttemptStateMachine::get_search_criteria(TimePoint now) const {
@@ -807,6 +820,11 @@ void AttemptStateMachine::switch_to_twin(TimePoint now, TimePoint display_time, 
   }
   record_completed_attempt(now, context_.selector, source_.get(), is_comparison ? SourceHealth::healthy : health_,
                            *attempt);
+  // A handover's warm-up includes its pose history and GameProfile::warmup_tick_count.
+  if (const auto first_frame = attempt->twin->get_first_frame();
+      first_frame && attempt->summary.kind != AttemptKind::handover) {
+    first_frame_duration_ = first_frame->receive_time - std::min(attempt->warm_up_time, first_frame->receive_time);
+  }
   source_ = std::move(attempt->twin);
   reporter_.report_switch({attempt->start_time, std::move(summary)}, display_time);
   state_ = Idle{};

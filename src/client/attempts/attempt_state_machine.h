@@ -132,6 +132,8 @@ class AttemptStateMachine {
   [[nodiscard]] const Candidate* find_drain_successor(TimePoint now);
   /// Keeps the standby twin, makes it that of an ordinary handover, or releases it.
   void review_standby(TimePoint now);
+  /// Returns the least time for which a loaded renderer may work on its first frame before another server is asked.
+  [[nodiscard]] Duration get_first_frame_wait() const;
   [[nodiscard]] SearchCriteria get_search_criteria(TimePoint now) const;
   void start_replacement(TimePoint now);
   /// It has no effect after the first attach request.
@@ -192,6 +194,8 @@ class AttemptStateMachine {
   int silent_replacement_count_ = 0;
   /// The twins of this search that have been left while their renderer worked on its first frame.
   int slow_first_frame_count_ = 0;
+  /// How long the renderer of the last completed join or recovery has worked on its first frame.
+  std::optional<Duration> first_frame_duration_;
   bool was_admitted_ = false;
   Tick first_state_tick_ = 0;                         ///< See CloseRequest.
   TimePoint starvation_attempt_time_ = distant_past;  ///< Of the last attempt to replace a starved source.
