@@ -266,7 +266,7 @@ TEST_F(BackendStateTest, token_of_another_account_cannot_take_over_a_session) {
   AttachCommand other = make_login(1, 8);
   other.epoch = 2;
   other.replaced_incarnation_id = login.incarnation_id;
-  EXPECT_EQ(apply_commands({other}).rejections.at(0).value.reason, AttemptReason::join_rejected);
+  EXPECT_EQ(apply_commands({other}).rejections.at(0).value.reason, AttemptReason::session_replaced);
   other.account_id = 7;
   EXPECT_THAT(apply_commands({other}).rejections, IsEmpty());
 }

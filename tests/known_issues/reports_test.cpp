@@ -13,20 +13,6 @@
 namespace twinrender {
 namespace {
 
-TEST(FalseReports, join_rejected_is_not_the_reason_for_a_token_of_another_account) {
-  LogicScript script;
-  AttachCommand command = make_join(1, 1);
-  command.account_id = 1;
-  command.token_expiry_unix_s = 100;
-  ASSERT_TRUE(script.apply_commands({command}).rejections.empty());
-  command.account_id = 2;
-  command.incarnation_id = 2;
-  const auto rejections = script.apply_commands({command}).rejections;
-  ASSERT_EQ(rejections.size(), 1U);
-  ASSERT_EQ(script.state.get_rule_failures().count, 0U);
-  EXPECT_KNOWN_FAILURE(EXPECT_NE(rejections.front().value.reason, AttemptReason::join_rejected));
-}
-
 TEST(UpgradedSession, takes_a_new_login_after_its_close) {
   const auto can_log_in_again = [](FormatVersion join_version) {
     LogicScript script;
