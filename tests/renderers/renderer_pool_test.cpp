@@ -274,6 +274,48 @@ TEST_F(RendererPoolTest, a_player_recovers_from_a_pool_that_is_not_full_after_ma
   }
 }
 
+TEST_F(RendererPoolTest, a_crowd_recovers_at_once_from_each_of_many_outages_that_it_shares) {
+  load_time = 15s;
+  options.configure_edge = [](std::size_t /*site_index*/, EdgeSettings& settings) {
+    settings.spare_renderer_count = 24;
+  };
+  Scenario scenario = create_street(1, 180);
+  add_arrivals(scenario, 12, 35, 0.1);
+  start_cluster(scenario);
+  cluster->advance_time(46s);
+  for (std::uint64_t outage_count = 1; outage_count <= 5; ++outage_count) {
+    // It outlasts the instances' leases.
+    cluster->set_datagram_filter([](const RadioDatagram&) { return false; });
+    cluster->advance_time(6500ms);
+    ASSERT_EQ(get_statistics().ready_renderer_count, 24U);
+    cluster->set_datagram_filter(nullptr);
+    cluster->advance_time(1500ms);
+    ASSERT_EQ(count_unaffected_players(1s), 12) << "outage_count=" << outage_count;
+    ASSERT_EQ(get_statistics().admitted_count, 12 * (outage_count + 1));
+    cluster->advance_time(8s);
+  }
+}
+
+TEST_F(RendererPoolTest, a_player_who_forces_recoveries_leaves_the_reserve) {
+  options.configure_edge = [](std::size_t /*site_index*/, EdgeSettings& settings) {
+    settings.spare_renderer_count = 12;
+  };
+  Scenario scenario = create_street(1, 200);
+  add_arrivals(scenario, 1, join_time_s, 0);
+  start_cluster(scenario);
+  cluster->advance_time(9s);
+  load_time = 60s;
+  cluster->advance_time(2s);
+  for (int outage_count = 1; outage_count <= 20; ++outage_count) {
+    cluster->set_datagram_filter([](const RadioDatagram&) { return false; });
+    cluster->advance_time(6500ms);
+    cluster->set_datagram_filter(nullptr);
+    cluster->advance_time(500ms);
+    ASSERT_GE(get_statistics().ready_renderer_count, 6U) << "outage_count=" << outage_count;
+  }
+  EXPECT_GT(get_statistics().admitted_count, 10U);
+}
+
 TEST_F(RendererPoolTest, an_edge_is_not_ready_while_it_has_no_renderer_and_can_load_none) {
   load_time = 10ms;
   Scenario scenario = create_street(1, 60);

@@ -64,18 +64,25 @@ std::size_t RendererPool::get_reserve() const {
 }
 
 bool RendererPool::is_over_quota(const InstanceRecord& record, AttemptKind kind) const {
-  return quotas_.is_exceeded(update_time_, RendererQuotas::get_player(record), get_use_kind(kind));
+  const RendererQuotas::Player player = RendererQuotas::get_player(record);
+  // The faults of an edge cause recoveries of all its players. Each then needs one renderer, which drains no reserve.
+  if (kind == AttemptKind::recovery &&
+      quotas_.get_unreplaced_count(player) < std::max<std::size_t>(get_reserve() / 2, 1)) {
+    return quotas_.is_exceeded(update_time_, player, UseKind::failure);
+  }
+  return quotas_.is_exceeded(update_time_, player, get_use_kind(kind));
 }
 
 std::size_t RendererPool::get_retained_count(const InstanceRecord& record) const {
+  return get_retained_count(get_deferred_kind(record) == AttemptKind::recovery &&
+                            !quotas_.is_exceeded(update_time_, RendererQuotas::get_player(record), UseKind::failure));
+}
+
+std::size_t RendererPool::get_retained_count(bool is_recovery) const {
   const std::size_t full_count = failure_backoff_ > Duration{} ? 0 : get_spare_target();
   const std::size_t retained_count = std::max(get_reserve() + 1, full_count) - 1;
-  if (get_deferred_kind(record) != AttemptKind::recovery ||
-      quotas_.is_exceeded(update_time_, RendererQuotas::get_player(record), UseKind::failure)) {
-    return retained_count;
-  }
   // A bad radio causes many recoveries too. They leave the reserve, and half of the other spare renderers.
-  return (get_reserve() + retained_count) / 2;
+  return is_recovery ? (get_reserve() + retained_count) / 2 : retained_count;
 }
 
 void RendererPool::request_renderer(std::shared_ptr<InstanceRecord> record, AttemptKind kind) {
@@ -172,6 +179,9 @@ void RendererPool::update(TimePoint now, const PoolLimits& limits, EdgeHost& hos
   latency_floor_.record_sample(now, render_latency_ms_ * 1ms, backlog_time_);
   for (InstanceRecord* record : serving_) {
     record->latency_floor_ms = to_saturated_ms(latency_floor_.get_value());
+  }
+  if (ready_.size() > get_retained_count(true)) {
+    quotas_.clear_unreplaced();
   }
   // It follows the entries, so it includes every load that they show.
   memory_ = host.get_memory();

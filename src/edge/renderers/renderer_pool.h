@@ -90,6 +90,8 @@ class RendererPool {
   [[nodiscard]] bool is_over_quota(const InstanceRecord& record, AttemptKind kind) const;
   /// Returns how many ready renderers a deferred request leaves to other players.
   [[nodiscard]] std::size_t get_retained_count(const InstanceRecord& record) const;
+  /// is_recovery excludes a player whose failures alone exceed the quota.
+  [[nodiscard]] std::size_t get_retained_count(bool is_recovery) const;
   [[nodiscard]] std::uint32_t estimate_delay_ms(AttemptKind kind, std::size_t request_index) const;
 
   /// Returns false once entry is to be removed.

@@ -22,9 +22,16 @@ constexpr int block_doubling_count_max = 16;
 
 void RendererQuotas::record_use(TimePoint now, const Player& player, UseKind kind, Duration load_time) {
   Quota& quota = quotas_[player];
+  ++quota.unreplaced_count;
   quota.use_cost = std::max(use_cost_min, use_cost_load_count * load_time);
   for (TimePoint& time : std::span(quota.repayment_times).first(static_cast<std::size_t>(kind) + 1)) {
     time = std::min(std::max(time, now) + quota.use_cost, now + (use_burst_count + 1) * quota.use_cost);
+  }
+}
+
+void RendererQuotas::clear_unreplaced() {
+  for (auto& [player, quota] : quotas_) {
+    quota.unreplaced_count = 0;
   }
 }
 
@@ -45,6 +52,11 @@ bool RendererQuotas::is_exceeded(TimePoint now, const Player& player, UseKind ki
   const auto quota = quotas_.find(player);
   return quota != quotas_.end() && quota->second.repayment_times.at(static_cast<std::size_t>(kind)) >
                                        now + (use_burst_count - 1) * quota->second.use_cost;
+}
+
+std::size_t RendererQuotas::get_unreplaced_count(const Player& player) const {
+  const auto quota = quotas_.find(player);
+  return quota != quotas_.end() ? quota->second.unreplaced_count : 0;
 }
 
 bool RendererQuotas::is_blocked(TimePoint now, const Player& player) const {
