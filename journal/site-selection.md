@@ -168,7 +168,7 @@ assumes a least error. Each cell is from the selector alone, over 120 s with see
 
 One fixed radius cannot hold those who circle without holding trams. A larger one for returns held the shuttles, whose legs are as short as 75 m, and failed their test. The
 last rows tell them apart by speed: a walk adds about 1 m/s to the drift, and a vehicle outruns that. It replaced the single anchor, and also lowered the shuttles' overdue share at 25 m
-of independent noise from 6 to 13% to 3 to 9%. A rule for returns alone would let a player move on among three sites.
+of independent noise from 6 to 13% to 3 to 9%, while that of trams among sites 30 m apart stays at 14%. A rule for returns alone would let a player move on among three sites.
 
 Misses: 3 to 12% of the walkers' handovers are overdue at 15 m (1 to 6% before), since the error hides a gain of 50 m or sends them to a wrong site. At 20 m, 2 to 3% of those who stand repeat,
 and at 15 m 5% of those who run in circles at 3 m/s. In the preset, 2 of 9,000 who stay did. Seed 7 is that of the tests, so it took part in the choice.
