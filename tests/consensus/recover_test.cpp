@@ -178,6 +178,25 @@ TEST(Recover, holder_starts_without_its_incarnation_file_at_any_time_after_its_f
   }
 }
 
+TEST(Recover, fence_beside_a_segment_without_a_record_leaves_the_log_intact) {
+  TestCluster cluster({.voter_count = 1});
+  std::ignore = lose_power(cluster, 1);
+  SimulatedDisk::Files files = cluster.get_node(1).disk.get_files();
+  SegmentNumber last_number = 0;
+  for (const auto& [name, data] : files) {
+    last_number = std::max(last_number, parse_segment_name(name).value_or(0));
+  }
+  files[format_segment_name(last_number + 1)] = {};
+  TimePoint now;
+  SimulatedDisk disk([&now] { return now; }, 1);
+  disk.restore_files(files);
+  Survivor(1, disk, [&] {
+    now = std::max(now, disk.get_deadline());
+    return disk.take_completion().value();
+  }).fence_log({7, 1});
+  EXPECT_EQ(describe_survivor_log(1, LogStore(disk)).defect, "");
+}
+
 TEST(Recover, announces_the_loss_that_two_of_six_voters_suffer) {
   TestCluster cluster({.voter_count = 6});
   cluster.run_for(1s);

@@ -341,7 +341,8 @@ void LogStore::handle_completion(const DiskCompletion& completion) {
       durable_counter_ = pending_records_.front().counter;
       pending_records_.pop_front();
     }
-    if (identity_.cluster_id != 0 && is_identity_durable() &&
+    // A loaded segment may have no record, if its process was killed just after it had created the file.
+    if (identity_.cluster_id != 0 && is_identity_durable() && durable_counter_.record_count > 0 &&
         durable_counter_.segment_number > identity_file_segment_number_) {
       identity_file_segment_number_ = durable_counter_.segment_number;
       Bytes file = encode_identity_file({identity_, identity_file_segment_number_});
