@@ -313,7 +313,10 @@ std::vector<NodeId> slow_down_majority(TestCluster& cluster) {
 }
 
 TEST(SlowMajority, keeps_the_first_leader_that_all_voters_follow) {
-  for (const std::uint64_t seed : get_seed_range(30)) {
+  // In these, pre-votes that waited for a sync deposed one winner after another.
+  std::vector<std::uint64_t> seeds{695, 1140, 1898};
+  std::ranges::copy(get_seed_range(30), std::back_inserter(seeds));
+  for (const std::uint64_t seed : seeds) {
     TestCluster cluster({.seed = seed, .voter_count = 5});
     const std::vector<NodeId> ids = slow_down_majority(cluster);
     const auto get_status = [&](NodeId id) { return cluster.get_node(id).consensus->get_status(); };

@@ -209,8 +209,8 @@ void RaftParticipant::handle_vote_request(TimePoint now, NodeId sender_id, Term 
   if (!request.is_transfer && (leader_ || election_timer_.is_leader_alive(now))) {
     return;
   }
-  if (request.is_pre_vote && voted_hash_ && !context_.store.is_term_durable()) {
-    // The reply would leave together with this node's vote, and depose the winner.
+  if (request.is_pre_vote && !context_.store.is_term_durable()) {
+    // The reply would leave together with any vote in this term, also a later one, and depose the winner.
     return;
   }
   if (context_.find_removed_voter() == context_.settings.node_id) {
