@@ -11,7 +11,7 @@ client returns to the one with the shortest queue (`LoadQueueFilter`). A probe's
 queued handovers. A refusal by the edge was not built: it knows neither the deadline nor whether another server is faster.
 
 With that alone, the real drain still took 60 s and cut one player, at 20% stolen time: those who had reached the farther neighbor handed over to the nearer one, and took its loads.
-The pool now serves departures before other handovers. The drain then took 53 s and cut nobody, at 10% stolen time. Its 20 loads take two neighbors at least 40 s.
+The pool now serves departures before other handovers. The drain then took 53 and 40 s and cut nobody, at 10 and 7% stolen time. Its 20 loads take two neighbors at least 40 s.
 
 **Tests.** `LoadDelayTest.drain_*`, `LoadQueueFilter` and `RendererThreadsTest.a_departure_gets`.
 
