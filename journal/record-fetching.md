@@ -34,6 +34,9 @@ Real processes on four cores, with four voters and accounts of 256 KiB.
 | The same with two neighbors, at 40 Mbit/s, where the records need 2 s | | 3.2 s, and no gap; 51 MB |
 | 200 recoveries beside an empty neighbor, without a limit | | 0.5 s |
 
+Six runs of the first case had 0.7 to 1.0 s and no gap four times. One had 1.3 s, and 1.1 s for a resident, whose client had left the edge's instance during refusals for capacity.
+One had **11.5 s and 10.1 s**, with 51 MB of feed, while the machine's load average was 85. It kept no logs, and is untraced.
+
 With two neighbors, the clients changed between them 601 times, since a site's status does not count records in its load delay. That wasted the transfers in flight.
 340 recoveries exceed the capacity of those cores: some took 5 to 7 s before and after, also with records of 64 bytes.
 
