@@ -131,27 +131,26 @@ def measure_edge_costs(report: dict[str, Any]) -> Figures:
 FRESH_POSE_LIMITS: dict[str, float] = {"pose_age_p99_ms": 53, "handover_pose_age_p99_ms": 53}
 COST_FIGURES = ("extra_frames_percent", "edge_us_per_frame", "bytes_per_frame", "tap_latency_p99_ms")
 # The guards of docs/definitions.md apply without faults. A fault condition still has to pass each one that its fault
-# does not contradict. Every recovery is an ungated switch.
-UNGATED_GUARDS = ("ungated_switch_percent",)
-# A dead edge still counts as the closest site, and the handovers to it are cancelled.
-DEAD_EDGE_GUARDS = ("overdue_percent", "handover_completed_percent")
+# does not contradict. Every recovery from a dead edge is an ungated switch, that edge still counts as the closest site,
+# and the handovers to it are cancelled.
+DEAD_EDGE_GUARDS = ("ungated_switch_percent", "overdue_percent", "handover_completed_percent")
 CONDITIONS = {
     "edge-failures": Condition(
         {"recovery_p99_ms": 117, "overlap_recovery_p99_ms": 67, "freeze_p99_ms": 0},
         prepare_scenario=add_edge_failures, measure_history=lambda run: measure_recoveries(run.result_directory),
         reported_figures=("recovery_count", "recovery_max_ms", "overlap_recovery_count", *DEAD_EDGE_GUARDS),
-        replaced_checks=(*UNGATED_GUARDS, *DEAD_EDGE_GUARDS)),
+        replaced_checks=DEAD_EDGE_GUARDS),
     "short-pauses": Condition(
         {"ungated_switch_outside_overlaps_count": 0},
         prepare_scenario=add_short_pauses, measure_history=lambda run: measure_recoveries(run.result_directory),
-        reported_figures=("recovery_p99_ms", "cancelled_recovery_count"), replaced_checks=UNGATED_GUARDS),
+        reported_figures=("recovery_p99_ms", "cancelled_recovery_count")),
     "stalling-servers": Condition(
         {"missed_refreshes_percent": 0.15, "settled_missed_refreshes_percent": 0.05, "healthy_freeze_p99_ms": 0},
         prepare_scenario=add_stalling_servers,
         measure_history=lambda run: measure_evacuations(run.result_directory, run.scenario_directory),
         reported_figures=("evacuation_freezes_ms", "evacuation_duration_s", "stalling_arrival_count"),
-        # upper_limits has this condition's own limits on missed refreshes and freezes.
-        replaced_checks=(*UNGATED_GUARDS, "missed_refreshes_percent", "freeze")),
+        # upper_limits has this condition's own limits on missed refreshes.
+        replaced_checks=("missed_refreshes_percent",)),
     "stolen-time": Condition(
         {"freeze_p99_ms": 0}, {"base_delay_ms": 5, "jitter_ms": 1.5}, prepare_scenario=add_stolen_time,
         reported_figures=("frozen_handover_count", "handover_completed_percent", *COST_FIGURES)),

@@ -39,3 +39,53 @@ Three tests were loosened when the [quorums](quorums.md) came. A model that had 
 **Open.** The simulator's outage includes an inactive voter that cannot reach every lease holder beside a dead voter. That is looser than
 the definition, by which an intact restart counts as up, and it trusts the node's own list of lease holders. It is the
 [cost of detecting a revert](bugs/consensus/reverted-voter-with-running-clocks.md), and `KnownIssue.play_continues_*` asserts the stricter promise.
+
+## Loosened between releases 0.5.2 and 0.6.0
+
+A review of the history found these. Each original was run again, adapted only to today's interfaces. *Known issue* means that the original is an
+expected failure with a row in the [known issues](../docs/known-issues.md), beside the weaker passing test.
+
+| Loosened in | Original | Today | Test |
+| --- | --- | --- | --- |
+| f2f07c53, c6b10b26 | A saturated host's 30 players leave without an ungated switch | Passes, and replaces the allowance of 6 | `StallingServers.a_saturated_host_*` |
+| c6b10b26 | 4 s of saturation move nobody | Known issue: all 30 move. It contradicts the evacuation within 3 s, whose stalls are the same until then. | `StallingServers.known_issue_*` |
+| f2f07c53 | Stalls of 100 ms start no recovery, and those of 200 ms complete none | Known issue: 62 ungated switches. It is the price of [hedged recovery](hedged-recovery.md), which the design ordered. | `Thrashing.known_issue_*` |
+| f2f07c53 | `LimitedServer` allows no recovery attempt | Restored as the fixture's default. Only tests that stall the edge, cut its CPU time by a quarter or more, or limit its link unannounced allow cancelled hedges, which that design orders. They have up to 120. | `LimitedServer.*` |
+| 5622c6dc | A second network stall of 300 ms moves nobody | Known issue: all 40 move. For 117 ms it equals the crash that `a_source_that_has_stalled_before_*` replaces by then. | `HedgedRecovery.known_issue_a_network_*` |
+| 2fc50dd3, 35a908a9 | A tap p99 of 150 ms with pauses of 80 ms | Known issue. The p99 was 149 ms in nine seeds of ten and 151 in one, so the test now bounds the slowest tap: 167 to 182 ms. | `StarvedServers.known_issue_a_tap_*` |
+| 67c084d5 | At most 0.05% missed with a quarter of the CPU time | Known issue, at the original limit | `LimitedServer.known_issue_players_with_cheap_*` |
+| e60e360a | A sole voter refuses an old image | Known issue: no witness remains | `RollbackKnownIssue.sole_voter_*` |
+| e60e360a | The holder of commits that no edge received rejoins | Passes | `RevertedVoter.holder_of_commits_*` |
+| f007313c, a22cf316, e60e360a | Three voters resume beside a dead one, and five beside two | Not restored: the design of the [quorums](quorums.md) ordered the wait, and quorums of four of five. Three voters are a known issue. | `KnownIssue.play_continues_*`, `DeadVoters.*` |
+| a22cf316 | A later member does not undo a cold copy without `recover` | Passes on real processes, whose disks reveal copies. A sole voter now exits instead of waiting. For disk images it is a known issue, in 54 of 80 seeds; that design allowed dropping the inference of restores. | `operations.*cold_copy_without_the_command`, `ColdCopy.known_issue_*` |
+| e60e360a | Progress within 1 s of a cold start beside a foreign disk | Known issue. Three and four voters wait by design. Five and six wait 1 s for a reply that would let them tolerate another old disk, which is worth more than the second. | `ForeignDisk.*` |
+| e60e360a | `RandomRollbacks` with 100 seeds | Passes | `RandomRollbacks.*` |
+| 72bc4479, c19ec4c4, 018e284a | The simulator excuses only the loss of a majority | Not restored. The definition of an outage includes the waits of the rejoin gate, and `recover` writes one directory by design. That wait is now a known issue. Wiping a log's only copy is beyond any guarantee, and a rollout that awaits a leader follows `/readyz`. | `Recover.known_issue_*` |
+| 25df257c | An unstated quota costs no two refreshes in a row in 400 seeds | Seed 370 failed, and each change of the timing selects other seeds. All 400 run again: none of the first 40 may fail, and two of each further 40. An expected failure at that rate would pass in a third of all builds, so a quota that falls shows the defect. | `UnstatedQuota.*`, `LimitedServer.known_issue_an_overestimated_*` |
+| ceebc634 | Bursts stay below the mean frame in seeds 1 to 10 | Known issue. The skipped seeds hid a failure: seed 7 has 151 KB against 144. Seed 4 then failed too, with 323 against 275. The passing test bounds all ten by the first frame. | `InterStream.known_issue_*` |
+| 71facc20 | A lasting link limit, in 10 seeds | Fixed since, and tested in 50 | `LastingLinkLimit.*` |
+| 2fc50dd3 | Recoveries at 45% loss, in 40 seeds | Known issue. Its 400 seeds include the 40, and so demand more. | `KnownIssue.recoveries_under_a_sudden_loss_*` |
+| f235fb04 | The nearest site serves a join if all feeds are slow | Known issue: 15 of 20 seeds fail at a backhaul of 220 ms. The cause is not which feed starts first, as that commit says. `SendWindow` allows 30 unacknowledged updates whatever the round trip, so each feed stops for 400 ms of every second. The window must grow by the path's round trip. | `SlowFeed.known_issue_*` |
+| f2f07c53, bd469d26 | `latency_targets.py` checks all guards | Short pauses and stalling servers have the guard on ungated switches again, and the freeze promise. Simulated with 500 players, the former passes, and the latter misses both: 55 switches, and 67 ms. Dead edges keep three waivers, since guards are defined for runs without faults. | `benchmarks/latency_targets.py` |
+| 348cdbee | Any refusal is a finding of the fuzz target `storage` | Restored, except for the refusal of another node's files, which the manual promises | `fuzz.*storage` |
+
+Three other tests were loose. `BackendServerTest.full_queue_*` now shows that the read passes the queue. `HedgedRecovery.a_running_twin_*` passed without
+a figure, and now needs either that figure or no missed refresh. The test of taps is above.
+
+| Promise of 0.5.2 that the manual had weakened | Today |
+| --- | --- |
+| A pause of 200 ms costs only a gap | Known issue |
+| A silent edge is left after 230 ms | Known issue for edges that stall, and for long paths |
+| Five voters tolerate two dead, and three an intact restart beside a dead one | Five need four by design. Three are a known issue. |
+| Four voters wait beside two old disks | Holds again. A single voter's image is a known issue. |
+| Only the loss of a majority is an outage | The gate's waits count too, by definition. |
+| No wait of six voters, or for the holder after `recover` | The former is the safe refusal that tolerating two old disks needs. The latter is a known issue. |
+| Edges keep running through a cold restore | Holds again |
+| An address change costs 4 ticks, and a tunnel 500 ms | Stated, and a known issue on long paths |
+| A p99 freeze of 0 in the city | Stated, and a known issue |
+| A pose age of 53 ms with blackouts | Known issue |
+| A refused join tests a quota's end at once | Known issue |
+| A restart replays about 1 s | Known issue in large worlds |
+| Only a replaced world gives `missed` events | Known issue |
+| Probes of a policer cost no refreshes | Known issue |
+| The admin secret goes only to configured addresses | Holds again |

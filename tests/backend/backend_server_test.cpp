@@ -146,12 +146,20 @@ TEST_F(BackendServerTest, lagging_node_returns_no_acknowledged_event_without_a_c
 
 TEST_F(BackendServerTest, full_queue_fails_neither_a_read_nor_the_check_for_a_quorum) {
   const CommandBatch batch{"test", 1, std::vector(16, Bytes(4000))};
-  for (int count = 0; count < 100; ++count) {
-    ASSERT_FALSE(*start_request<BackendResult>(0, OperationRequest{batch}));
-  }
+  std::vector<std::shared_ptr<std::optional<BackendResult>>> replies(100);
+  std::ranges::generate(replies, [&] { return start_request<BackendResult>(0, OperationRequest{batch}); });
+  const auto count_queued_batches = [&] { return std::ranges::count_if(replies, [](auto& reply) { return !*reply; }); };
+  ASSERT_EQ(count_queued_batches(), 100);
   const auto check = start_request<EventPage>(0, EventRequest{{.event_count_max = 0}});
   EXPECT_EQ(check->value().error, BackendError::none);
+  const TimePoint read_time = now;
   EXPECT_EQ(read_events(0).error, BackendError::none);
+  // The read's barrier must pass the batches that wait on this node.
+  EXPECT_LE(now - read_time, 100ms);
+  EXPECT_GE(count_queued_batches(), 90);
+  for (const auto& reply : replies) {
+    EXPECT_EQ(await_reply(reply).error, BackendError::none);
+  }
 }
 
 TEST_F(BackendServerTest, cold_copy_of_a_replaced_log_end_rolls_back_and_keeps_the_right_events) {

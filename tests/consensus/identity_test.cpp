@@ -93,7 +93,10 @@ TEST_P(ForeignDisk, is_refused_untouched_and_harms_nobody) {
     cluster.restart_all_nodes();
   }
   // After a start, the others await the last voter: up to four for good, and more for a second.
-  EXPECT_EQ(cluster.wait_for_progress({2, 3}, is_cold_start ? 2s : 1s), voter_count > 4 || !is_cold_start);
+  if (is_cold_start) {
+    EXPECT_KNOWN_FAILURE(EXPECT_TRUE(cluster.wait_for_progress({2, 3}, 1s)));
+  }
+  EXPECT_EQ(cluster.wait_for_progress({2, 3}, 1s), voter_count > 4 || !is_cold_start);
   cluster.run_for(100ms);
   EXPECT_THAT(cluster.get_node(1).refusal, AllOf(HasSubstr(format_cluster_id(cluster_id)),
                                                  HasSubstr(format_cluster_id(get_cluster_id(foreign, 1)))));

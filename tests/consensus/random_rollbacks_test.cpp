@@ -148,7 +148,7 @@ class RollbackInjector {
 class RandomRollbacks : public testing::TestWithParam<NodeId> {};
 
 TEST_P(RandomRollbacks, lose_no_applied_entry_and_end_in_progress) {
-  for (const std::uint64_t seed : get_seed_range(40)) {
+  for (const std::uint64_t seed : get_seed_range(100)) {
     EXPECT_EQ(RollbackInjector(seed, GetParam(), SafetyRule::none).find_failure(), "")
         << "replay with TWINRENDER_FIRST_SEED=" << seed << " TWINRENDER_SEED_COUNT=1";
   }

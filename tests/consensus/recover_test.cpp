@@ -312,6 +312,15 @@ TEST(Recover, unfinished_copies_do_not_continue_without_the_holder) {
   EXPECT_TRUE(cluster.wait_for_progress({1, 2, 3, 4}, 3s));
 }
 
+TEST(Recover, known_issue_a_quorum_of_survivors_continues_if_the_holder_never_starts) {
+  TestCluster cluster({.voter_count = 6});
+  cluster.run_for(3s);
+  std::vector<NodeId> ids = cluster.get_node_ids();
+  std::erase(ids, recover_nodes(cluster, {ids}).value().holder_id);
+  start_nodes(cluster, ids);
+  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(cluster.wait_for_progress(ids, 5s)));
+}
+
 /// A cluster that continues after a cold copy. Its two histories differ, so the applied entries are not compared.
 struct CopiedCluster : TestCluster {
   explicit CopiedCluster(const ClusterSettings& settings) : TestCluster(settings), copied_ids(get_node_ids()) {
@@ -381,6 +390,39 @@ TEST_P(LaterMembers, neither_undo_nor_stop_the_recovery_of_a_cold_copy) {
 }
 
 INSTANTIATE_TEST_SUITE_P(ColdCopy, LaterMembers, testing::Combine(testing::Values(1, 2, 3, 4, 6), testing::Bool()));
+
+/// Like a disk image, SimulatedDisk reveals no copy.
+TEST(ColdCopy, known_issue_is_not_undone_by_a_later_member_without_a_recovery) {
+  int failed_seed_count = 0;
+  for (const std::uint64_t seed : get_seed_range(80)) {
+    CopiedCluster cluster({.seed = seed, .keeps_records = seed % 2 == 0});
+    cluster.add_node(8, seed % 4 < 2);
+    cluster.add_node(9, seed % 4 < 2);
+    if (seed % 8 < 4) {
+      cluster.restart_all_nodes();
+      cluster.run_for(1s);
+    }
+    cluster.restart_all_nodes();
+    for (const NodeId id : cluster.copied_ids) {
+      cluster.restart_with_foreign_files(id, cluster.copied_files.at(id));
+    }
+    for (const NodeId id : {8, 9}) {
+      cluster.pause_node(id, cluster.random() % (seed % 3 == 0 ? 10 : 400) * 1ms);
+    }
+    cluster.network.added_delays[{1, 3}] = cluster.random() % 2 * 100ms;
+    cluster.run_for(3s);
+    for (const NodeId id : {8, 9}) {
+      cluster.restart_with_foreign_files(id, {});
+    }
+    cluster.run_for(3s);
+    const auto has_copied_log = [&](NodeId id) {
+      return cluster.is_caught_up(id) && cluster.get_node(id).consensus->get_members().size() == 3;
+    };
+    failed_seed_count +=
+        cluster.get_leader_id() != 0 && std::ranges::all_of(cluster.copied_ids, has_copied_log) ? 0 : 1;
+  }
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(failed_seed_count, 0));
+}
 
 TEST(ColdCopy, is_not_undone_by_a_removed_voter) {
   CopiedCluster cluster({});

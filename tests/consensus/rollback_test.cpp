@@ -280,6 +280,21 @@ TEST(Fork, only_holder_of_lost_commits_keeps_them_through_restarts) {
   }
 }
 
+TEST(RevertedVoter, holder_of_commits_that_no_edge_received_rejoins) {
+  TestCluster cluster({.records_calls = true});
+  for (const NodeId id : {1, 2, 3}) {
+    // The entries that such a node applies count as not acknowledged.
+    cluster.get_node(id).has_foreign_data = true;
+  }
+  revert_shared_voters(cluster, snapshot_age);
+  cluster.run_for(2s);
+  cluster.network = {};
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.get_node(2).refusal, "");
+  EXPECT_TRUE(cluster.is_caught_up(2));
+  EXPECT_NE(cluster.get_leader_id(), 0);
+}
+
 TEST(Fork, holder_rejoins_only_if_its_lost_commits_are_barriers) {
   for (const bool has_lost_commands : {false, true}) {
     TestCluster cluster({.snapshot_interval_entry_count = 3000, .records_calls = true});

@@ -174,6 +174,45 @@ class RecoverTest(ProcessFixture):
         self.start_ready_nodes(1, 2, 3, 4)
         self.assertEqual(self.get_statistic(4, "session_count"), 0)
 
+    def test_a_removed_voter_does_not_undo_a_cold_copy_without_the_command(self) -> None:
+        self.start_cluster([1, 2, 3])
+        self.take_cold_copy(1, 2, 3)
+        players = self.start_players()
+        wait_until(lambda: self.get_statistic(3, "session_count") == 2)
+        self.run_on_leader("member", "remove", 3)
+        self.kill_processes(players, *self.site_ids, 1, 2, 3)
+        self.restore_cold_copy(1, 2)
+        for node_id in (3, 2, 1):
+            self.start_node(node_id)
+        for node_id in (1, 2):
+            wait_until(lambda: "lack commits of nodes [3]" in self.wait_for_condition(node_id, "awaiting_voters"))
+            self.assertFalse(self.is_ready(node_id))
+        self.kill_processes(3)
+        shutil.rmtree(self.get_data_directory(3))
+        self.start_node(3)
+        self.wait_until_ready(1, 2, 3)
+        self.assertEqual((self.list_member_ids(1), self.get_statistic(1, "session_count")), ([1, 2, 3], 0))
+
+    def test_a_later_learner_does_not_undo_a_cold_copy_without_the_command(self) -> None:
+        self.start_cluster([1])
+        self.take_cold_copy(1)
+        players = self.start_players()
+        self.write_config([1, 9])
+        self.config_path.write_text(self.config_path.read_text().replace("id = 9\n", "id = 9\nvoter = false\n"))
+        self.start_node(9)
+        self.run_on_leader("member", "add", 9)
+        wait_until(lambda: self.get_statistic(9, "session_count") == 2)
+        self.kill_processes(players, *self.site_ids, 1, 9)
+        self.restore_cold_copy(1)
+        self.start_node(9)
+        self.assertEqual(self.start_node(1).wait(TIMEOUT_S), 2)
+        self.assertIn("node 1 is the only voter, and ", self.get_log_path(1).read_text())
+        self.kill_processes(9)
+        self.write_config([1])
+        self.recover_cluster("--accept-data-loss")
+        self.start_ready_nodes(1)
+        self.assertEqual((self.list_member_ids(1), self.get_statistic(1, "session_count")), ([1], 0))
+
     def test_a_running_voter_that_once_moved_does_not_replace_a_cold_copy(self) -> None:
         self.start_cluster([1, 2, 3, 4])
         self.take_cold_copy(1, 2, 3, 4)

@@ -70,6 +70,7 @@ class LimitedServer : public testing::Test {
 
   /// The link carries traffic_ratio times the residents' traffic.
   void limit_link(bool is_stated, double traffic_ratio = 3) {
+    may_hedge = !is_stated;
     game = &get_creatures_game();
     SimulatedEdge& server = run_until_onset(onset_time - 1500ms);
     const std::uint64_t initial_byte_count = server.get_statistics().sent_byte_count;
@@ -103,6 +104,7 @@ class LimitedServer : public testing::Test {
   }
 
   void stall_periodically(Duration stall_time, Duration period, Duration duration) {
+    may_hedge = true;
     for (auto count = duration / period; count > 0; --count) {
       cluster->get_site("s1").stall(stall_time);
       cluster->advance_time(period);
@@ -174,11 +176,11 @@ class LimitedServer : public testing::Test {
   void finish_run() {
     cluster->advance_time(from_seconds(scenario.duration_s) - 100ms - cluster->get_time());
     statistics = cluster->get_site("s1").get_statistics();
-    // A stall may start hedges, within their rate limit, but none may complete or fail.
+    // Hedges have a rate limit, and none may complete or fail.
     const std::size_t hedge_count = count_attempts(*cluster, "source_returned");
     EXPECT_EQ(count_attempts(*cluster, [](const auto& attempt) { return attempt.kind == AttemptKind::recovery; }),
               hedge_count);
-    EXPECT_LE(hedge_count, (3 + scenario.duration_s / 10) * resident_count);
+    EXPECT_LE(hedge_count, may_hedge ? (3 + scenario.duration_s / 10) * resident_count : 0);
     RecordProperty("handover_count", std::to_string(cluster->get_player_counters().completed_handover_count));
     RecordProperty("instance_count", std::to_string(statistics.instance_count));
   }
@@ -221,6 +223,8 @@ class LimitedServer : public testing::Test {
   GapRecorder gaps;
   std::optional<SimulatedCluster> cluster;
   EdgeStatistics statistics;
+  /// Set if s1 may be silent for two frames, which looks like the start of a crash.
+  bool may_hedge = false;
   double peak_load = 0;
   std::uint64_t offered_byte_count = 0;  ///< At the policer of congest_path().
   double policer_bytes_per_s = 0;
@@ -381,6 +385,7 @@ TEST_F(LimitedServer, sheds_the_excess_of_one_overloaded_worker) {
 }
 
 TEST_F(LimitedServer, hands_over_enough_players_within_3_s_of_a_cpu_limit) {
+  may_hedge = true;
   create_scenario(2, 0.2);
   scenario.faults = {{.at_s = to_seconds(onset_time),
                       .action = FaultAction::limit_cpu,
@@ -392,6 +397,7 @@ TEST_F(LimitedServer, hands_over_enough_players_within_3_s_of_a_cpu_limit) {
 }
 
 TEST_F(LimitedServer, does_not_oscillate_under_a_lasting_cpu_limit) {
+  may_hedge = true;
   create_scenario(2, 0.2, 120);
   run_until_onset().get_host().set_cpu_quota(0.15);
   check_residents_are_unaffected();
@@ -487,17 +493,40 @@ TEST_P(SeededLimitedServer, halves_the_frame_rate_of_the_fewest_players_under_an
   check_degradation(0.2, 2);
 }
 
-TEST_F(LimitedServer, an_unstated_quota_costs_no_two_refreshes_in_a_row_with_any_seed) {
-  create_scenario(1, 1.33 * 0.3);
-  bool has_gap = false;
-  for (scenario.seed = 1; scenario.seed <= 40 && !has_gap; ++scenario.seed) {
-    gaps.players.clear();
-    run_until_onset().get_host().set_cpu_quota(0.3);
-    finish_run();
-    has_gap = std::ranges::any_of(gaps.players,
-                                  [](const auto& player) { return player.second.consecutive_missed_count_max >= 2; });
+class UnstatedQuota : public LimitedServer, public testing::WithParamInterface<int> {
+ public:
+  static constexpr int seed_count = 40;
+
+ protected:
+  /// Returns in how many of seed_count seeds a player misses two refreshes in a row.
+  int count_frozen_seeds(int first_seed) {
+    create_scenario(1, 1.33 * 0.3);
+    int frozen_count = 0;
+    for (const int seed : std::views::iota(first_seed, first_seed + seed_count)) {
+      scenario.seed = seed;
+      gaps.players.clear();
+      run_until_onset().get_host().set_cpu_quota(0.3);
+      finish_run();
+      const auto is_frozen = [](const auto& player) { return player.second.consecutive_missed_count_max >= 2; };
+      frozen_count += std::ranges::any_of(gaps.players, is_frozen) ? 1 : 0;
+    }
+    return frozen_count;
   }
-  EXPECT_FALSE(has_gap) << "seed=" << scenario.seed - 1;
+};
+
+TEST_F(UnstatedQuota, costs_no_two_refreshes_in_a_row_with_the_first_seeds) {
+  EXPECT_EQ(count_frozen_seeds(1), 0);
+}
+
+using FurtherUnstatedQuota = UnstatedQuota;
+
+INSTANTIATE_TEST_SUITE_P(FirstSeeds, FurtherUnstatedQuota,
+                         testing::Range(1 + UnstatedQuota::seed_count, 401, UnstatedQuota::seed_count));
+
+/// About one seed in 400 has such a player, after the allowance has exceeded the quota. Each change of the timing
+/// selects other seeds, or none, so the expected failure of that is the test with an overestimated quota.
+TEST_P(FurtherUnstatedQuota, costs_two_refreshes_in_a_row_with_at_most_two_seeds) {
+  EXPECT_LE(count_frozen_seeds(GetParam()), 2);
 }
 
 TEST_F(LimitedServer, known_issue_an_overestimated_quota_costs_no_two_refreshes_in_a_row) {
@@ -576,6 +605,7 @@ TEST_F(CheapFrames, a_waiting_herd_does_not_affect_the_residents_while_the_cost_
 }
 
 TEST_F(LimitedServer, causes_no_recovery_with_a_quarter_of_its_cpu_time) {
+  may_hedge = true;
   create_scenario(2, 0.4);
   gaps.start_time = onset_time + 5s;
   run_until_onset().get_host().set_cpu_quota(0.1, true);

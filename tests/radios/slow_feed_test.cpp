@@ -47,6 +47,20 @@ TEST(SlowFeed, sends_a_join_to_the_nearest_site_if_every_site_has_one) {
   }
 }
 
+TEST(SlowFeed, known_issue_sends_a_join_to_the_nearest_site_at_any_phase_of_the_feeds) {
+  int distant_join_count = 0;
+  for (const double backhaul_ms : {180, 220, 260, 300}) {
+    Scenario scenario = create_street(2, 10);
+    scenario.sites[0].backhaul_ms = scenario.sites[1].backhaul_ms = backhaul_ms;
+    add_player(scenario, 0, 0);
+    for (; scenario.seed <= 10; ++scenario.seed) {
+      SimulatedCluster cluster(scenario, get_tiny_game());
+      distant_join_count += cluster.run_until_served_by("p1", "s1", 2s) ? 0 : 1;
+    }
+  }
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(distant_join_count, 0));
+}
+
 TEST(SlowFeed, permits_joins_and_recoveries_if_every_site_has_one) {
   for (const double backhaul_ms : {180, 220, 260, 300}) {
     SCOPED_TRACE(backhaul_ms);

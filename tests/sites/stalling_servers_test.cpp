@@ -1,5 +1,6 @@
 // Servers whose hosts or networks stall irregularly.
 #include "sites_support.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -134,15 +135,19 @@ Evaluation saturate_host(Duration burst_time) {
   return cluster.evaluate_run();
 }
 
-TEST(StallingServers, a_saturated_host_is_evacuated_within_3_s) {
+TEST(StallingServers, a_saturated_host_is_evacuated_through_the_gate_within_3_s) {
   for (const Duration burst_time : {3s, 9s}) {
     const Evaluation evaluation = saturate_host(burst_time);
     record_figure(evaluation, "frozen_handover_count");
     record_figure(evaluation, "missed_refresh_count");
-    EXPECT_EQ(*evaluation.get_figure("handover_count") + *evaluation.get_figure("ungated_switch_count"), 30);
-    // The first stalls of over 130 ms look like a crash.
-    EXPECT_LE(record_figure(evaluation, "ungated_switch_count"), 6);
+    EXPECT_EQ(evaluation.get_figure("handover_count"), 30);
+    EXPECT_EQ(evaluation.get_figure("ungated_switch_count"), 0);
   }
+}
+
+TEST(StallingServers, known_issue_a_host_that_is_saturated_for_4_s_keeps_its_players) {
+  const Evaluation evaluation = saturate_host(4s);
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(evaluation.get_figure("handover_count"), 0));
 }
 
 /// From 3 s until end_s, s1-1 pauses for half of the time.

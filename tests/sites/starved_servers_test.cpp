@@ -121,29 +121,37 @@ TEST(StarvedServers, players_who_freeze_at_every_site_stay) {
   EXPECT_EQ(evaluation.get_figure("ungated_switch_count"), 0);
 }
 
-/// Returns the highest p99 of five seeds. The pauses of pause_s, one in 3 s, add playout delay.
-double measure_tap_latency_ms(double pause_s) {
+/// Returns the tap latencies in ms of each of five seeds. The pauses of pause_s, one in 3 s, add playout delay.
+std::vector<Histogram> measure_tap_latencies(double pause_s) {
   Scenario scenario = create_residents(20, {1});
   add_stolen_time(scenario, 0, 0.1, 20);
   scenario.node_stalls.push_back({FaultTarget::edge_site, 0, 0.5, 20, 3, pause_s});
-  double latency_max_ms = 0;
+  std::vector<Histogram> histograms;
   for (; scenario.seed <= 5; ++scenario.seed) {
     SimulatedCluster cluster = start_cluster(scenario);
     cluster.run_to_end();
-    latency_max_ms = std::max(latency_max_ms, record_figure(cluster.evaluate_run(), "tap_latency_p99_ms"));
+    histograms.push_back(cluster.evaluate_run().distributions.at("tap_latency_ms").histogram);
   }
-  return latency_max_ms;
+  return histograms;
+}
+
+double get_highest_percentile(const std::vector<Histogram>& histograms, double percent) {
+  return std::ranges::max(histograms | std::views::transform([percent](const Histogram& histogram) {
+                            return histogram.get_percentile(percent).value();
+                          }));
 }
 
 TEST(StarvedServers, a_tap_that_a_pause_of_70_ms_delays_is_still_displayed_within_150_ms) {
-  EXPECT_LE(measure_tap_latency_ms(0.07), 150);
+  EXPECT_LE(get_highest_percentile(measure_tap_latencies(0.07), 99), 150);
 }
 
+/// Almost 1% of the taps are late, so a p99 is on either side of the limit by chance. The slowest tap is not.
 TEST(StarvedServers, known_issue_a_tap_that_a_pause_of_80_ms_delays_is_still_displayed_within_150_ms) {
-  const double latency_ms = measure_tap_latency_ms(0.08);
+  const std::vector<Histogram> histograms = measure_tap_latencies(0.08);
+  EXPECT_LE(get_highest_percentile(histograms, 98), 150);
   // The guard for stalls above 40 ms.
-  EXPECT_LE(latency_ms, 200);
-  EXPECT_KNOWN_FAILURE(EXPECT_LE(latency_ms, 150));
+  EXPECT_LE(get_highest_percentile(histograms, 100), 200);
+  EXPECT_KNOWN_FAILURE(EXPECT_LE(get_highest_percentile(histograms, 100), 150));
 }
 
 TEST(StarvedServers, stalls_of_the_radios_move_nobody_to_an_empty_sibling) {

@@ -1,5 +1,6 @@
 // Faults after which players must stay where they are, and the recoveries that this must not delay.
 #include "sites_support.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -76,6 +77,27 @@ TEST(Thrashing, players_stay_when_the_leader_loses_power_and_backhauls_differ) {
   }
   SimulatedCluster cluster = start_cluster(scenario);
   expect_no_thrashing(finish_run(cluster));
+}
+
+TEST(Thrashing, known_issue_stalls_of_100_ms_start_no_recovery_and_those_of_200_ms_complete_none) {
+  SimulatedCluster cluster = start_cluster(create_crowd(8));
+  for (const Duration stall_time : {100ms, 150ms, 200ms}) {
+    for (const auto& server : cluster.get_sites()) {
+      cluster.advance_time(130ms);
+      server->stall(stall_time);
+    }
+    for (const auto& player : cluster.get_players()) {
+      player->suspend(stall_time);
+    }
+    cluster.advance_time(stall_time);
+    if (stall_time == 100ms) {
+      EXPECT_KNOWN_FAILURE(EXPECT_EQ(count_recoveries(cluster), 0));
+    }
+  }
+  cluster.run_to_end();
+  EXPECT_GT(cluster.get_player_counters().missed_refresh_count, 0);
+  const Evaluation evaluation = cluster.evaluate_run();
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(evaluation.get_figure("ungated_switch_count"), 0));
 }
 
 TEST(Thrashing, the_players_of_nine_partitioned_sites_recover_within_400_ms) {

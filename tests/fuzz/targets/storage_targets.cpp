@@ -78,10 +78,16 @@ bool run_storage_input(ByteView input) {
   } else if (const ByteView file = std::get<ByteView>(stored->snapshot); !file.empty()) {
     files[snapshot_file_name].assign(file.begin(), file.end());
   }
-  // Each error stops the node with a message. An InputError refuses the directory of another node or cluster.
+  // Each error stops the node with a message.
   bool is_started = false;
-  const auto try_start = [&] { is_started = try_parse<DiskError>([&] { start_node(std::move(files)); }); };
-  try_parse<InputError>([&] { try_parse<InvariantError>(try_start); });
+  try {
+    try_parse<InvariantError>([&] { is_started = try_parse<DiskError>([&] { start_node(std::move(files)); }); });
+  } catch (const InputError& error) {
+    // Any refusal but that of another node's files is a finding.
+    if (std::string_view(error.what()).find(" belongs to node ") == std::string_view::npos) {
+      throw;
+    }
+  }
   return is_started;
 }
 
