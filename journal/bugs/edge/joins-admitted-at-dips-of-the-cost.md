@@ -21,4 +21,5 @@ A herd that fills an empty edge now also leaves its peak, so joins do not refill
 
 **Cost.** An edge that is over 45% busy with stolen time, or that a herd has filled, admits fewer joins for 20 to 40 s, down to half.
 
-**Open.** An empty edge admits a herd at the stated cost. A ramp from half of the capacity was not built: joins that fit would be refused, and go to a more distant site.
+**Open.** On real processes, `benchmarks/overload.py --experiments herd --duration 25` still misses its 0.05%: 0.294, 0.067 and 0.079%, against 0.229, 0.213 and 0.244% before. Those runs had four cores
+of a busy machine with 1.4 to 2.5% stolen time, and are not traced. An empty edge admits a herd at the stated cost. A ramp from half of the capacity was not built: joins that fit would be refused, and go to a more distant site.
