@@ -29,6 +29,7 @@ class Producer(NamedTuple):
     name: str
     sequence_offset: int
     last_sequence: int
+    history_id: str | None  # Of the world in which it was created.
 
 
 def open_database(path: Path) -> sqlite3.Connection:
@@ -36,7 +37,8 @@ def open_database(path: Path) -> sqlite3.Connection:
     database.executescript("""
         PRAGMA journal_mode = WAL;
         CREATE TABLE IF NOT EXISTS commands (sequence INTEGER PRIMARY KEY, payload BLOB NOT NULL, tick INTEGER);
-        CREATE TABLE IF NOT EXISTS producers (replaced_name TEXT UNIQUE, name TEXT, sequence_offset INTEGER);
+        CREATE TABLE IF NOT EXISTS producers (replaced_name TEXT UNIQUE, name TEXT, sequence_offset INTEGER,
+                                              history_id TEXT);
         CREATE TABLE IF NOT EXISTS event_cursor (id INTEGER PRIMARY KEY, cursor TEXT NOT NULL);
         CREATE TABLE IF NOT EXISTS event_log (sequence INTEGER PRIMARY KEY, tick INTEGER, payload BLOB);
         CREATE TABLE IF NOT EXISTS undone_histories (id INTEGER PRIMARY KEY, cursor TEXT NOT NULL);
@@ -50,16 +52,23 @@ def open_database(path: Path) -> sqlite3.Connection:
 class CommandWriter:
     """Stores each command before it submits it, so that its sequence number survives a crash. A restore can roll back
     every command since the oldest backup, so keep them for as long as the backups. A command's tick is NULL while it is
-    pending, and may stay so after a crash. A return to an undone history does not update it.
+    pending, and stays so if the world can no longer confirm it. A return to an undone history does not update it.
 
-    A database that has returned to a backup lacks commands whose numbers the world has used. The writer then continues
-    under a new producer name, so create it after such a restore."""
+    A database that has returned to a backup lacks commands whose numbers this world has used, or a world that a later
+    restore brings back. The writer therefore continues under a new producer name if the world is ahead or has another
+    history_id, so create it after such a restore. Each name is a random prefix, a dot and producer. Only a
+    restore during a name's first batch can make that batch overtake earlier commands."""
 
     def __init__(self, client: ApiClient, database: sqlite3.Connection, producer: str) -> None:
         self.client, self.database, self.first_name = client, database, producer
         self.next_sequences: dict[str, int] = {}  # By producer name, in the database's numbering.
         last_producer = self.list_producers()[-1]
-        self.submit_batch(last_producer, last_producer.sequence_offset + 1, [])
+        self.compare_pending_commands(last_producer)
+        history_id = self.submit_batch(last_producer, last_producer.sequence_offset + 1, [])
+        if history_id != last_producer.history_id:
+            with self.database:
+                self.database.execute("BEGIN IMMEDIATE")
+                self.replace_producer(last_producer, self.get_last_sequence(), history_id)
 
     def add_commands(self, payloads: Iterable[bytes]) -> None:
         """Raises ValueError and stores none of them if the world would refuse one."""
@@ -71,22 +80,28 @@ class CommandWriter:
 
     def submit_commands(self) -> None:
         """Returns once the world has applied every stored command. That includes those that a restore has undone."""
-        for producer in self.list_producers():
-            while True:
-                sequence = self.next_sequences.get(producer.name, producer.sequence_offset + 1)
-                payloads = self.load_batch(producer, sequence) if producer.name in self.next_sequences else []
-                self.submit_batch(producer, sequence, payloads)
-                if self.next_sequences[producer.name] > producer.last_sequence:
-                    break
+        producers, index, history_id = self.list_producers(), 0, None
+        while index < len(producers):
+            producer = producers[index]
+            sequence = self.next_sequences.get(producer.name, producer.sequence_offset + 1)
+            payloads = self.load_batch(producer, sequence) if producer.name in self.next_sequences else []
+            previous_id, history_id = history_id, self.submit_batch(producer, sequence, payloads)
+            if index > 0 and (history_id is None or history_id != previous_id):
+                index = 0  # A restore may have undone commands of the earlier names.
+            elif self.next_sequences[producer.name] > producer.last_sequence and history_id is not None:
+                index += 1
 
     def list_producers(self) -> list[Producer]:
         with self.database:
             self.database.execute("BEGIN")
-            starts = [(self.first_name, 0),
-                      *self.database.execute("SELECT name, sequence_offset FROM producers ORDER BY rowid")]
-            last_sequence, = self.database.execute("SELECT COALESCE(MAX(sequence), 0) FROM commands").fetchone()
-        ends = [offset for _, offset in starts[1:]] + [last_sequence]
-        return [Producer(name, offset, end) for (name, offset), end in zip(starts, ends)]
+            starts = [(self.first_name, 0, None),
+                      *self.database.execute("SELECT name, sequence_offset, history_id FROM producers ORDER BY rowid")]
+            ends = [offset for _, offset, _ in starts[1:]] + [self.get_last_sequence()]
+        producers = [Producer(name, offset, end, history_id) for (name, offset, history_id), end in zip(starts, ends)]
+        return [item for item in producers[:-1] if item.last_sequence > item.sequence_offset] + producers[-1:]
+
+    def get_last_sequence(self) -> int:
+        return int(self.database.execute("SELECT COALESCE(MAX(sequence), 0) FROM commands").fetchone()[0])
 
     def load_batch(self, producer: Producer, first_sequence: int) -> list[bytes]:
         last_sequence = min(producer.last_sequence, first_sequence + BATCH_COMMAND_COUNT_MAX - 1)
@@ -97,29 +112,58 @@ class CommandWriter:
         sizes = itertools.accumulate(len(payload) for payload, in rows)
         return [payload for (payload,), size in zip(rows, sizes) if size <= BATCH_PAYLOAD_SIZE_MAX]
 
-    def submit_batch(self, producer: Producer, first_sequence: int, payloads: list[bytes]) -> None:
-        """Also updates the sequence that the world expects next."""
+    def post_batch(self, producer: Producer, first_sequence: int, payloads: list[bytes]) -> Json:
         try:
-            reply = self.client.post_json("/v1/commands", {
+            return self.client.post_json("/v1/commands", {
                 "producer": producer.name, "first_sequence": first_sequence - producer.sequence_offset,
                 "payloads": [base64.b64encode(payload).decode() for payload in payloads]})
         except ApiError as error:
             # Another writer of this database, or a return to an undone history, can be over 64 batches ahead.
             if error.body.get("error") != "sequence_gap":
                 raise
-            reply = error.body
+            return error.body
+
+    def submit_batch(self, producer: Producer, first_sequence: int, payloads: list[bytes]) -> str | None:
+        """Also updates the sequence that the world expects next. Returns the history_id, or None after a gap."""
+        reply = self.post_batch(producer, first_sequence, payloads)
         next_sequence = self.next_sequences[producer.name] = producer.sequence_offset + int(reply["next_sequence"])
-        suffix = "." + secrets.token_hex(8)
-        new_name = self.first_name[:PRODUCER_SIZE_MAX - len(suffix)] + suffix
         with self.database:
             self.database.execute("UPDATE commands SET tick = NULL WHERE sequence BETWEEN ? AND ? AND tick IS NOT NULL",
                                   (next_sequence, producer.last_sequence))
             self.database.executemany("UPDATE commands SET tick = ? WHERE sequence = ?",
                                       zip(reply.get("ticks", []), itertools.count(first_sequence)))
-            self.database.execute("""
-                INSERT OR IGNORE INTO producers SELECT ?, ?, last_sequence
-                FROM (SELECT COALESCE(MAX(sequence), 0) AS last_sequence FROM commands) WHERE last_sequence + 1 < ?""",
-                                  (producer.name, new_name, next_sequence))
+            if next_sequence > (last_sequence := self.get_last_sequence()) + 1:
+                self.replace_producer(producer, last_sequence, reply.get("history_id"))
+        return reply.get("history_id")
+
+    def replace_producer(self, producer: Producer, last_sequence: int, history_id: str | None) -> None:
+        """Gives the commands after last_sequence a new name, unless producer has been replaced already."""
+        name = f"{secrets.token_hex(8)}.{self.first_name}"[:PRODUCER_SIZE_MAX]
+        self.database.execute("INSERT OR IGNORE INTO producers VALUES (?, ?, ?, ?)",
+                              (producer.name, name, last_sequence, history_id))
+
+    def compare_pending_commands(self, producer: Producer) -> None:
+        """An undone history of this database may have used the numbers of pending commands for others."""
+        reply = self.post_batch(producer, producer.sequence_offset + 1, [])
+        applied = producer._replace(
+            last_sequence=min(producer.last_sequence, producer.sequence_offset + reply["next_sequence"] - 1))
+        row = self.database.execute("SELECT MAX(sequence) FROM commands WHERE tick IS NOT NULL").fetchone()
+        sequence, count_max = max(row[0] or 0, producer.sequence_offset) + 1, BATCH_COMMAND_COUNT_MAX
+        while sequence <= applied.last_sequence:
+            payloads = self.load_batch(applied, sequence)[:count_max]
+            try:
+                if "ticks" not in self.post_batch(producer, sequence, payloads):
+                    logging.warning("the world can no longer confirm the pending commands %d to %d, which count as "
+                                    "applied", sequence, sequence + len(payloads) - 1)
+                sequence += len(payloads)
+            except ApiError as error:
+                if error.body.get("error") != "sequence_conflict":
+                    raise
+                if len(payloads) == 1:
+                    with self.database:
+                        self.replace_producer(producer, sequence - 1, reply["history_id"])
+                    return
+                count_max = len(payloads) // 2
 
 
 class EventReader:

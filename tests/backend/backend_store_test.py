@@ -2,10 +2,12 @@
 
 import sqlite3
 import unittest
+import unittest.mock
 
-from api_client import ApiClient
+from api_client import ApiClient, Json
 from backend_checker import ECHO_COMMAND
 from backend_process_test import BackendFixture
+from known_issue import expect_known_failure
 from world_store import COMMAND_SIZE_MAX, CommandWriter, Event, EventReader, open_database
 
 
@@ -90,6 +92,76 @@ class WorldStoreTest(BackendFixture):
         self.run_command("restore", self.directory / "empty")
         self.submit_values(6)
         self.assertEqual(self.read_values(), [1, 4, 5, 6])
+
+    def check_return_to_undone_world(self, expected_values: list[int]) -> None:
+        """The database and the world return to their present state, and then only the world returns to a later one."""
+        self.run_command("backup", self.directory / "earlier")
+        copy = self.copy_database()
+        self.submit_values(2, 3)
+        self.run_command("backup", self.directory / "later")
+        self.run_command("restore", self.directory / "earlier")
+        copy.backup(self.database)
+        self.submit_values(4)
+        self.run_command("restore", self.directory / "later")
+        self.submit_values(5)
+        self.assertEqual(self.read_values(), expected_values)
+
+    def test_store_skips_no_command_in_a_world_of_an_undone_database(self) -> None:
+        self.submit_values(1)
+        self.check_return_to_undone_world([1, 2, 3, 4, 5])
+
+    def test_store_skips_no_command_after_a_return_to_an_empty_database(self) -> None:
+        self.check_return_to_undone_world([2, 3, 4, 5])
+
+    def test_store_skips_no_pending_command_of_an_undone_database(self) -> None:
+        self.submit_values(1)
+        earlier_copy = self.copy_database()
+        CommandWriter(self.client, self.database, "p").add_commands(ECHO_COMMAND.pack(1, 1, value) for value in (2, 3))
+        later_copy = self.copy_database()
+        earlier_copy.backup(self.database)
+        self.submit_values(2, 4, 5)
+        later_copy.backup(self.database)
+        self.submit_values(6)
+        self.assertEqual(self.read_values(), [1, 2, 4, 5, 3, 6])
+
+    def test_known_issue_store_skips_no_pending_command_that_the_world_cannot_compare(self) -> None:
+        self.submit_values(1)
+        earlier_copy = self.copy_database()
+        CommandWriter(self.client, self.database, "p").add_commands([ECHO_COMMAND.pack(1, 1, 2)])
+        later_copy = self.copy_database()
+        earlier_copy.backup(self.database)
+        for _ in range(65):
+            self.submit_values(3)
+        later_copy.backup(self.database)
+        with self.assertLogs(level="WARNING"):
+            self.submit_values(4)
+        values = self.read_values()
+        self.assertIn(4, values)
+        with expect_known_failure():
+            self.assertIn(2, values)
+
+    def test_store_keeps_the_order_of_two_names_through_a_restore_between_their_batches(self) -> None:
+        self.run_command("backup", self.directory / "empty")
+        self.submit_values(1)
+        self.run_command("restore", self.directory / "empty")
+        self.submit_values(2)
+        writer = CommandWriter(self.client, self.database, "p")
+        writer.add_commands([ECHO_COMMAND.pack(1, 1, 3)])
+        post_json, restore_paths = self.client.post_json, [self.directory / "empty"]
+
+        def restore_before_commands(path: str, body: Json) -> Json:
+            if body["payloads"] and restore_paths:
+                self.run_command("restore", restore_paths.pop())
+            return post_json(path, body)
+
+        with unittest.mock.patch.object(self.client, "post_json", restore_before_commands):
+            writer.submit_commands()
+        self.assertEqual((restore_paths, self.read_values()), ([], [1, 2, 3]))
+
+    def test_store_takes_one_producer_name_per_history(self) -> None:
+        for value in range(3):
+            self.submit_values(value)
+        self.assertEqual(self.database.execute("SELECT COUNT(*) FROM producers").fetchone(), (1,))
 
     def test_store_refuses_an_oversized_command_before_it_numbers_any(self) -> None:
         writer = CommandWriter(self.client, self.database, "p")
