@@ -8,6 +8,7 @@
 #include "config/input_file.h"
 #include "daemon/admin_paths.h"
 #include "daemon/backup_service.h"
+#include "daemon/build_id.h"
 #include "daemon/cluster_admin.h"
 #include "daemon/node_conditions.h"
 #include "logic/backup/backup_migration.h"
@@ -176,12 +177,14 @@ VerifiedBackup open_backup_file(const fs::path& path) {
   return file;
 }
 
-/// Converts a backup of earlier rules to the leader's, if this program has both versions. Otherwise the leader converts
-/// it, and applies no entry while migrate_state() runs.
+/// Converts a backup of earlier rules to the leader's, if this program is the leader's build. The versions prove nothing,
+/// since a corrected migration may keep its version. Otherwise the leader converts it, and applies no entry while
+/// migrate_state() runs.
 void convert_rules(VerifiedBackup& file, const Game& game, const LogicStatus& leader) {
   const RulesChain rules(game.get_logic());
   const RulesVersion version = leader.replica.rules_version;
-  if (file.header.game_name != game.get_profile().name || file.header.rules_version >= version ||
+  if (leader.build_id.empty() || leader.build_id != compute_build_id() ||
+      file.header.game_name != game.get_profile().name || file.header.rules_version >= version ||
       rules.find_rules(file.header.rules_version) == nullptr || rules.find_rules(version) == nullptr) {
     return;
   }

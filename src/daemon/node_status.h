@@ -62,6 +62,7 @@ struct LogicStatus {
   /// The key with which the backend API issues credentials. The fingerprint is empty without either.
   std::uint32_t issuing_key_id = 0;
   std::string issuing_key_fingerprint;
+  std::string build_id;  ///< See compute_build_id().
 };
 
 /// The upper bounds of the freeze histograms. One more bucket holds the longer freezes.

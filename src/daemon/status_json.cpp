@@ -130,7 +130,7 @@ TWINRENDER_DEFINE_JSON(LogicStatistics, applied_tick, session_count, instance_co
 TWINRENDER_DEFINE_JSON(LogicStatus, id, cluster_name, role, is_ready, cpu_seconds, certificate_expiry_unix_s,
                        conditions, consensus, diagnostics, replica, statistics, commit_latency, members, sites,
                        leased_site_ids, orphaned_session_count, detached_session_count, timeline_memory_bytes,
-                       issuing_key_id, issuing_key_fingerprint)
+                       issuing_key_id, issuing_key_fingerprint, build_id)
 TWINRENDER_DEFINE_JSON(FeedStatistics, received_byte_count, snapshot_count, failover_count, malformed_message_count)
 TWINRENDER_DEFINE_JSON(ContentVersions, min, max)
 TWINRENDER_DEFINE_JSON(EdgeStatistics, state_tick, feed_lag, content_version, content_versions, is_ready, is_draining,

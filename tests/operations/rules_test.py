@@ -1,10 +1,14 @@
 """A change of the game's rules never forks the world."""
 
+import os
+import re
 import shutil
+import subprocess
 import unittest
+from pathlib import Path
 
 from cluster_fixture import TIMEOUT_S, wait_until
-from process_fixture import NodeName, ProcessFixture
+from process_fixture import NODE_PROGRAM, NodeName, ProcessFixture
 
 
 class RulesTest(ProcessFixture):
@@ -112,6 +116,24 @@ class RulesTest(ProcessFixture):
         self.run_command("restore", backup_path)
         self.assertGreater(count_migrations(1, 2, 3), node_count)
         self.assertEqual([self.processes[node_id].poll() for node_id in (1, 2, 3)], [None] * 3)
+        self.wait_for_one_world(1, 2, 3)
+
+    def test_another_build_of_the_same_rules_version_converts_no_backup(self) -> None:
+        backup_path = self.directory / "world.backup"
+        self.run_command("backup", backup_path)
+        for node_id in (1, 2, 3):
+            self.wait_until_ready(1, 2, 3)
+            self.restart_node(node_id, "declared")
+        wait_until(lambda: "rules_version=2\n" in self.run_command("status", expected_statuses=(0, 1)))
+        self.wait_for_one_world(1, 2, 3)
+        [build_id] = re.findall(r"Build ID: (\w+)", subprocess.check_output(["readelf", "-n", NODE_PROGRAM], text=True))
+        program = self.directory / "outdated_node"
+        program.write_bytes(Path(NODE_PROGRAM).read_bytes().replace(bytes.fromhex(build_id), bytes(len(build_id) // 2)))
+        program.chmod(0o700)
+        output = subprocess.check_output([program, "restore", backup_path, "--config", self.config_path], text=True,
+                                         env=os.environ | {"TEST_RULES": "declared"}, timeout=TIMEOUT_S)
+        self.assertIn("is restored", output)
+        self.assertNotIn("migrate_state", output)
         self.wait_for_one_world(1, 2, 3)
 
     def test_a_restore_completes_although_its_migration_deposes_each_leader(self) -> None:
