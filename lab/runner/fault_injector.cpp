@@ -133,6 +133,7 @@ void FaultInjector::hold_fault(const std::stop_token& stop, std::size_t fault_in
     const std::scoped_lock lock(mutex_);
     records_[fault_index] = {std::string(get_enum_name(fault_action_names, fault.action)), target.name,
                              clock_.get_time_us(), std::nullopt, target.node_id};
+    recorded_nodes_.insert(target.nodes.begin(), target.nodes.end());
   }
   for (NodeFaults* node : target.nodes) {
     node->begin_fault(fault);
@@ -151,6 +152,8 @@ void FaultInjector::hold_fault(const std::stop_token& stop, std::size_t fault_in
   }
   for (NodeFaults* node : target.nodes) {
     node->end_fault(fault, get_disk_copy_path(fault_index, *node));
+    const std::scoped_lock lock(mutex_);
+    recorded_nodes_.erase(recorded_nodes_.find(node));
   }
   if (!is_data_loss(fault.action) || wait_for_catch_up(stop, target)) {
     const std::scoped_lock lock(mutex_);
@@ -158,11 +161,12 @@ void FaultInjector::hold_fault(const std::stop_token& stop, std::size_t fault_in
   }
 }
 
-bool FaultInjector::wait_for_catch_up(const std::stop_token& stop, const Target& target) const {
+bool FaultInjector::wait_for_catch_up(const std::stop_token& stop, const Target& target) {
   // The checkers count each record as one voter, so a node's next fault ends this record.
-  const auto is_finished = [](const NodeFaults* node) {
+  const auto is_finished = [this](const NodeFaults* node) {
     const std::optional<LogicStatus> status = node->find_status(&AdminClient::get_logic_status);
-    return node->has_active_fault() || (status && status->consensus.is_caught_up);
+    const std::scoped_lock lock(mutex_);
+    return recorded_nodes_.contains(node) || (status && status->consensus.is_caught_up);
   };
   while (!std::ranges::all_of(target.nodes, is_finished)) {
     if (!clock_.sleep_until(clock_.get_time_s() + poll_interval_s, stop)) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <functional>
 
 #include "faults/fault_targets.h"
@@ -49,7 +50,7 @@ class FaultInjector final : private ClusterObserver {
   void hold_fault(const std::stop_token& stop, std::size_t fault_index, const Target& target,
                   const std::map<const NodeFaults*, CpuLimiter>& limiters);
   /// Returns false if the run stops before each node has caught up or has another fault.
-  [[nodiscard]] bool wait_for_catch_up(const std::stop_token& stop, const Target& target) const;
+  [[nodiscard]] bool wait_for_catch_up(const std::stop_token& stop, const Target& target);
   /// Returns nothing if the target cannot be determined yet.
   [[nodiscard]] std::optional<Target> find_target(std::size_t fault_index);
   [[nodiscard]] std::optional<std::size_t> find_leader_index() override;
@@ -63,7 +64,9 @@ class FaultInjector final : private ClusterObserver {
   std::vector<Fault> pauses_;  ///< One for each of Scenario::node_stalls, and then for each of its host_slowdowns.
   NodeFaultsMap logic_nodes_;
   NodeFaultsMap edges_;
-  std::mutex mutex_;  ///< For records_ and failures_.
+  std::mutex mutex_;  ///< For the next three.
+  /// A node once for each of its active faults that has a record, which stalls and stolen slices have not.
+  std::multiset<const NodeFaults*> recorded_nodes_;
   std::map<std::size_t, FaultRecord> records_;
   std::vector<std::string> failures_;
   std::vector<std::jthread> threads_;

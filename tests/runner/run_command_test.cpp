@@ -55,6 +55,17 @@ TEST_F(RunCommandTest, the_end_of_a_drain_does_not_cancel_a_restart) {
       << read_log();
 }
 
+TEST_F(RunCommandTest, a_stolen_slice_does_not_end_the_fault_of_a_voter_that_has_not_caught_up) {
+  // Without a quorum, the empty voter never catches up.
+  write_scenario(8, format_fault(1, "kill", "logic:1", 100) + format_fault(1, "kill", "logic:3", 100) +
+                        format_fault(2, "restart_empty_disk", "logic:2", 0.2) +
+                        "[[host_slowdowns]]\ntargets = [\"logic:2\"]\nstolen_percent = 40\n");
+  wait_for_exit(start_run());
+  EXPECT_THAT(read_last_lines(get_path("out/history/faults.csv"), 3) + "\n",
+              testing::ContainsRegex("restart_empty_disk,logic:2,[0-9]+,[,\n]"))
+      << read_log();
+}
+
 TEST_F(RunCommandTest, a_repeated_or_interrupted_run_destroys_nothing) {
   write_scenario(1);
   ASSERT_EQ(wait_for_exit(start_run()), 0) << read_log();
