@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <poll.h>
-#include <spawn.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -15,6 +14,8 @@
 #include <fstream>
 #include <future>
 #include <limits>
+#include <map>
+#include <ranges>
 
 #include "engine_library/engine_protocol.h"
 
@@ -31,48 +32,29 @@ std::array<OwnedDescriptor, 2> create_pipe() {
   return {OwnedDescriptor(ends[0]), OwnedDescriptor(ends[1])};
 }
 
-/// The functions of posix_spawn() return their error number.
-void check_spawn_result(int error, const std::string& operation) {
-  if (error != 0) {
-    throw std::system_error(error, std::generic_category(), operation);
-  }
+rlim_t read_descriptor_limit() noexcept {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
 }
 
+/// The edge raises its own limit later. An engine may use select(), or close every descriptor up to its limit.
+const rlim_t initial_descriptor_limit = read_descriptor_limit();
+
+/// Starts a process as posix_spawn() does, which cannot set a resource limit. The process gets its own group and the
+/// default signal state, whatever the calling thread blocks or ignores.
 class SpawnOptions {
  public:
-  /// The process gets its own group and the default signal state, whatever the calling thread blocks or ignores.
-  SpawnOptions() {
-    posix_spawn_file_actions_init(&actions_);
-    posix_spawnattr_init(&attributes_);
-    sigset_t signals;
-    sigemptyset(&signals);
-    posix_spawnattr_setsigmask(&attributes_, &signals);
-    sigfillset(&signals);
-    posix_spawnattr_setsigdefault(&attributes_, &signals);
-    posix_spawnattr_setflags(&attributes_, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
-  }
-  SpawnOptions(const SpawnOptions&) = delete;
-  SpawnOptions& operator=(const SpawnOptions&) = delete;
-  ~SpawnOptions() {
-    posix_spawnattr_destroy(&attributes_);
-    posix_spawn_file_actions_destroy(&actions_);
-  }
-
   /// target is at most engine_memory_descriptor.
   void pass_descriptor(int source, int target) {
     // No target can replace this copy before it is passed.
-    copies_.emplace_back(check_system_call(fcntl(source, F_DUPFD_CLOEXEC, engine_memory_descriptor + 1), "fcntl"));
-    check_spawn_result(posix_spawn_file_actions_adddup2(&actions_, copies_.back().get_value(), target), "adddup2");
+    copies_.emplace(target, check_system_call(fcntl(source, F_DUPFD_CLOEXEC, error_descriptor + 1), "fcntl"));
   }
 
   /// Sets parent_thread to the process's parent, which runs until it is asked to stop.
   pid_t spawn_process(std::vector<std::string> command, std::jthread& parent_thread) {
-    check_spawn_result(posix_spawn_file_actions_addopen(&actions_, STDIN_FILENO, "/dev/null", O_RDONLY, 0), "addopen");
-    for (int descriptor = STDERR_FILENO + 1; descriptor < engine_socket_descriptor; ++descriptor) {
-      check_spawn_result(posix_spawn_file_actions_addclose(&actions_, descriptor), "addclose");
-    }
-    check_spawn_result(posix_spawn_file_actions_addclosefrom_np(&actions_, engine_memory_descriptor + 1),
-                       "addclosefrom");
+    pass_descriptor(OwnedDescriptor(check_system_call(open("/dev/null", O_RDONLY | O_CLOEXEC), "open")).get_value(),
+                    STDIN_FILENO);
     std::vector<char*> arguments(command.size() + 1);
     std::ranges::transform(command, arguments.begin(), [](std::string& argument) { return argument.data(); });
     pid_t process_id = 0;
@@ -83,8 +65,7 @@ class SpawnOptions {
     parent_thread = std::jthread([&, error = std::move(error)](const std::stop_token& stop_token) mutable {
       pthread_setname_np(pthread_self(), "engine parent");
       const bool is_unshared = unshare_descriptors();
-      const int error_number =
-          posix_spawnp(&process_id, arguments[0], &actions_, &attributes_, arguments.data(), environ);
+      const int error_number = start_child(arguments.data(), process_id);
       if (is_unshared) {
         close_range(STDERR_FILENO + 1, std::numeric_limits<int>::max(), 0);
       }
@@ -93,11 +74,74 @@ class SpawnOptions {
       std::unique_lock lock(mutex);
       std::condition_variable_any().wait(lock, stop_token, [] { return false; });
     });
-    check_spawn_result(result.get(), "cannot start the engine " + command[0]);
+    if (const int error_number = result.get(); error_number != 0) {
+      throw std::system_error(error_number, std::generic_category(), "cannot start the engine " + command[0]);
+    }
     return process_id;
   }
 
  private:
+  /// The child writes its error number there.
+  static constexpr int error_descriptor = engine_memory_descriptor + 1;
+
+  /// Returns an error number, or 0. The calling thread must block every signal.
+  int start_child(char* const* arguments, pid_t& process_id) const {
+    std::array<int, 2> error_pipe{};
+    if (pipe2(error_pipe.data(), O_CLOEXEC) != 0) {
+      return errno;
+    }
+    const OwnedDescriptor reader(error_pipe[0]);
+    process_id = fork_program(arguments, error_pipe[1]);
+    int error_number = process_id < 0 ? errno : 0;
+    close(error_pipe[1]);
+    if (read(reader.get_value(), &error_number, sizeof error_number) > 0) {
+      waitpid(process_id, nullptr, 0);
+    }
+    return error_number;
+  }
+
+  [[gnu::noinline]] pid_t fork_program(char* const* arguments, int error_writer) const {
+    // fork() would copy the page tables, and stall every thread of the edge meanwhile.
+    // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork, clang-analyzer-unix.Vfork)
+    const pid_t process_id = vfork();  // NOLINT(bugprone-unsafe-functions): only the parent thread waits
+    if (process_id == 0) {
+      execute_program(arguments, error_writer);
+    }
+    // NOLINTEND(clang-analyzer-security.insecureAPI.vfork, clang-analyzer-unix.Vfork)
+    return process_id;
+  }
+
+  /// Runs in the child, which shares the edge's memory, and so only makes system calls. A sanitizer would keep the
+  /// marks of its stack frame.
+  [[noreturn, gnu::noinline, gnu::no_sanitize_address]] void execute_program(char* const* arguments,
+                                                                             int error_writer) const {
+    dup2(error_writer, error_descriptor);
+    bool is_prepared = fcntl(error_descriptor, F_SETFD, FD_CLOEXEC) == 0 && setpgid(0, 0) == 0;
+    for (const auto& [target, copy] : copies_) {
+      is_prepared = is_prepared && dup2(copy.get_value(), target) == target;
+    }
+    if (is_prepared) {
+      for (int descriptor = STDERR_FILENO + 1; descriptor < engine_socket_descriptor; ++descriptor) {
+        close(descriptor);
+      }
+      closefrom(error_descriptor + 1);
+      rlimit limit{};
+      getrlimit(RLIMIT_NOFILE, &limit);
+      limit.rlim_cur = std::min(initial_descriptor_limit, limit.rlim_max);
+      setrlimit(RLIMIT_NOFILE, &limit);
+      for (int signal_number = 1; signal_number < NSIG; ++signal_number) {
+        std::signal(signal_number, SIG_DFL);
+      }
+      sigset_t signals;
+      sigemptyset(&signals);
+      pthread_sigmask(SIG_SETMASK, &signals, nullptr);
+      execvp(arguments[0], arguments);
+    }
+    const int error_number = errno;
+    std::ignore = write(error_descriptor, &error_number, sizeof error_number);
+    _exit(EXIT_FAILURE);
+  }
+
   /// Gives the calling thread its own descriptor table with only the standard streams and copies_. Before Linux 5.9, or
   /// where a filter forbids close_range(), the table stays shared, nothing is closed, and it returns false.
   [[nodiscard]] bool unshare_descriptors() const {
@@ -106,7 +150,7 @@ class SpawnOptions {
     sigfillset(&signals);
     pthread_sigmask(SIG_SETMASK, &signals, nullptr);
     std::vector<int> kept_descriptors{STDERR_FILENO};
-    std::ranges::transform(copies_, std::back_inserter(kept_descriptors), &OwnedDescriptor::get_value);
+    std::ranges::transform(copies_ | std::views::values, std::back_inserter(kept_descriptors), &OwnedDescriptor::get_value);
     std::ranges::sort(kept_descriptors, std::greater());
     int last_descriptor = std::numeric_limits<int>::max();
     bool is_unshared = false;
@@ -119,9 +163,7 @@ class SpawnOptions {
     return is_unshared;
   }
 
-  posix_spawn_file_actions_t actions_{};
-  posix_spawnattr_t attributes_{};
-  std::vector<OwnedDescriptor> copies_;
+  std::map<int, OwnedDescriptor> copies_;  ///< By their number in the child.
 };
 
 }  // namespace

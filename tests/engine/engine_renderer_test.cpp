@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <sys/ptrace.h>
 #include <sys/syscall.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 
 #include <climits>
@@ -490,6 +491,16 @@ TEST_F(EngineRendererTest, the_engine_inherits_no_descriptor_signal_mask_or_proc
     EXPECT_THAT([&] { start_engine("check_inheritance"); },
                 ThrowsMessage<std::runtime_error>(HasSubstr("descriptor_count=2 blocked=0 leader=1")));
   }).join();
+}
+
+TEST_F(EngineRendererTest, the_engine_gets_the_descriptor_limit_with_which_the_edge_has_started) {
+  rlimit initial_limit{};
+  getrlimit(RLIMIT_NOFILE, &initial_limit);
+  const rlimit changed_limit{initial_limit.rlim_cur - 1, initial_limit.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &changed_limit);
+  EXPECT_THAT([&] { start_command({"sh", "-c", "echo limit=$(ulimit -Sn)"}); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("limit=" + std::to_string(initial_limit.rlim_cur))));
+  setrlimit(RLIMIT_NOFILE, &initial_limit);
 }
 
 TEST_F(EngineRendererTest, destruction_ends_every_process_of_a_stopped_engine) {

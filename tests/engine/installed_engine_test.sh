@@ -81,5 +81,6 @@ else
   flags=$(PKG_CONFIG_PATH="${library%/*}/pkgconfig" pkg-config --cflags --libs twinrender-engine)
   # shellcheck disable=SC2086  # flags holds several arguments.
   cc -std=c99 -O2 -pedantic-errors -o sparks_engine "$examples/engines/sparks_engine.c" $flags "-Wl,-rpath,${library%/*}"
+  (./sparks_engine 2>&1 || true) | grep 'descriptors 20 and 21'
   LANTERNS_ENGINE="'$PWD/sparks_engine'" "$script" --play sparks
 fi
