@@ -177,9 +177,9 @@ VerifiedBackup open_backup_file(const fs::path& path) {
   return file;
 }
 
-/// Converts a backup of earlier rules to the leader's, if this program is the leader's build. The versions prove nothing,
-/// since a corrected migration may keep its version. Otherwise the leader converts it, and applies no entry while
-/// migrate_state() runs.
+/// Converts a backup of earlier rules to the leader's, if this program is the leader's build. The versions prove
+/// nothing, since a corrected migration may keep its version. Otherwise the leader converts it, and applies no entry
+/// while migrate_state() runs.
 void convert_rules(VerifiedBackup& file, const Game& game, const LogicStatus& leader) {
   const RulesChain rules(game.get_logic());
   const RulesVersion version = leader.replica.rules_version;

@@ -327,7 +327,11 @@ std::optional<PresentedFrame> Client::get_frame(TimePoint now, TimePoint display
   Stream* source = implementation_->attempts.get_source();
   if (implementation_->freezes.record_refresh(display_time, source, implementation_->attempts.is_replacing_source(),
                                               frame ? std::optional(frame->tick) : std::nullopt)) {
-    implementation_->context.reports.report_freeze(display_time, get_freeze(), source);
+    Freeze freeze = get_freeze();
+    if (freeze.cause == FreezeCause::network && implementation_->outages.was_refused()) {
+      freeze.cause = FreezeCause::unknown;
+    }
+    implementation_->context.reports.report_freeze(display_time, freeze, source);
   }
   if (frame) {
     implementation_->context.reports.record_frame(*source);

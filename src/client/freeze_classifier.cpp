@@ -10,6 +10,8 @@ namespace {
 constexpr std::uint32_t failure_detection_refresh_count_max = ticks_per_second;
 /// After a blackout of the radio, a working source's datagrams follow another site's reply within this time.
 constexpr Duration source_return_timeout = 500ms;
+/// Of the slowest display, at 10 Hz and with jitter. A longer interval is a pause of the application.
+constexpr TickCount refresh_tick_count_max = 8;
 
 }  // namespace
 
@@ -41,7 +43,8 @@ bool FreezeClassifier::record_refresh(TimePoint display_time, const Stream* sour
     resume_time_ = display_time;
   }
   const Tick due_tick = timeline_.get_due_tick(display_time);
-  const bool is_new_tick_due = std::exchange(due_tick_, due_tick) < due_tick;
+  const Tick previous_due_tick = std::exchange(due_tick_, due_tick);
+  const bool is_new_tick_due = previous_due_tick < due_tick;
   const std::uint64_t correction_count = timeline_.get_correction_count();
   const bool is_corrected = std::exchange(correction_count_, correction_count) != correction_count;
   // A display that is faster than the ticks has refreshes at which no frame is due.
@@ -51,10 +54,13 @@ bool FreezeClassifier::record_refresh(TimePoint display_time, const Stream* sour
                    .is_feed_late = is_corrected,
                    .first_epoch = source != nullptr ? source->get_stream_epoch() : StreamEpoch{}};
     }
-    ++evidence_.missed_count;
+    const std::uint32_t tick_count = is_new_tick_due && due_tick <= previous_due_tick + refresh_tick_count_max
+                                         ? static_cast<std::uint32_t>(due_tick - previous_due_tick)
+                                         : 1;
+    evidence_.missed_count += tick_count;
     evidence_.has_edge_failed |= is_replacing_source && evidence_.missed_count <= failure_detection_refresh_count_max;
     if (source != nullptr) {
-      examine_source(*source, due_tick);
+      examine_source(*source, due_tick, tick_count);
     }
   }
   // A stalled edge reports its delay only with the frames that end the freeze.
@@ -75,14 +81,15 @@ bool FreezeClassifier::record_refresh(TimePoint display_time, const Stream* sour
   return frame_tick && std::exchange(is_frozen_, false);
 }
 
-void FreezeClassifier::examine_source(const Stream& source, Tick due_tick) {
+void FreezeClassifier::examine_source(const Stream& source, Tick due_tick, std::uint32_t tick_count) {
   // Later in a freeze, an old state may be the effect of a stalled edge.
-  if (const StreamStatus& status = source.get_status(); evidence_.missed_count == 1 && is_valid_reading(status.clock)) {
+  if (const StreamStatus& status = source.get_status();
+      evidence_.missed_count == tick_count && is_valid_reading(status.clock)) {
     evidence_.is_feed_late |= is_state_stale(status.state_tick, count_ticks(status.clock.tick_time));
   }
   const Tick tick = std::min(due_tick, source.get_newest_tick());
   if (tick > displayed_tick_ && source.find_arrival(tick)) {
-    ++(source.get_decode_queue()->has_work() ? evidence_.undecoded_count : evidence_.blocked_count);
+    (source.get_decode_queue()->has_work() ? evidence_.undecoded_count : evidence_.blocked_count) += tick_count;
   }
 }
 

@@ -7,6 +7,7 @@
 namespace twinrender {
 
 /// Finds the cause of each freeze from what the source sends around it. It decides nothing for the session.
+/// It counts refreshes as those of a 60 Hz display, so that a count is also a length in ticks.
 class FreezeClassifier {
  public:
   explicit FreezeClassifier(const PresentationTimeline& timeline) : timeline_(timeline) {}
@@ -37,7 +38,7 @@ class FreezeClassifier {
     bool is_source_replaced = false;
   };
 
-  void examine_source(const Stream& source, Tick due_tick);
+  void examine_source(const Stream& source, Tick due_tick, std::uint32_t tick_count);
 
   const PresentationTimeline& timeline_;
   Tick displayed_tick_ = 0;

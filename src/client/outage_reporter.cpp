@@ -32,6 +32,13 @@ OutageReason convert_refusal(AttemptReason reason) {
   }
 }
 
+bool is_refusal(OutageReason reason) {
+  using enum OutageReason;
+  constexpr std::array refusals{token_expired, wrong_compatibility_id, stereo_unsupported, no_capacity, refused,
+                                draining,      wrong_protocol,         wrong_frame_format, wrong_codec};
+  return std::ranges::count(refusals, reason) > 0;
+}
+
 }  // namespace
 
 void OutageReporter::record_evidence(TimePoint time, OutageReason reason) {
@@ -77,11 +84,15 @@ void OutageReporter::record_path(TimePoint time, Duration round_trip) {
 }
 
 void OutageReporter::record_refresh(TimePoint now, bool has_new_frame) {
+  if (reported_reason_ && is_refusal(*reported_reason_)) {
+    refusal_duration_ += now - refresh_time_;
+  }
   if (now - std::exchange(refresh_time_, now) > evidence_lifetime) {
     // A display that resumes lacks its first frames for reasons of its own pause.
     report_time_ = now;
   }
   if (has_new_frame) {
+    was_refused_ = 2 * std::exchange(refusal_duration_, {}) > now - frame_time_.value_or(now);
     if (std::exchange(reported_reason_, std::nullopt)) {
       context_.events.push(FramesResumed{now - frame_time_.value_or(now)});
       evidence_times_.fill(distant_past);

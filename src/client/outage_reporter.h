@@ -19,6 +19,8 @@ class OutageReporter {
   void record_refresh(TimePoint now, bool has_new_frame);
   /// Call it at least every 100 ms. An element of streams may be null.
   void handle_timeout(TimePoint now, std::span<Stream* const> streams);
+  /// Returns whether sites refused the client for most of the time between its last two frames.
+  [[nodiscard]] bool was_refused() const { return was_refused_; }
 
  private:
   void record_evidence(TimePoint time, OutageReason reason);
@@ -35,6 +37,8 @@ class OutageReporter {
   TimePoint report_time_ = distant_past;
   /// When each reason was last observed.
   std::array<TimePoint, outage_reason_names.size()> evidence_times_;
+  Duration refusal_duration_{};  ///< Since frame_time_.
+  bool was_refused_ = false;
   TimePoint short_round_trip_time_ = distant_past;
   Duration ready_delay_{};  ///< Of the last evidence of OutageReason::loading.
 };

@@ -287,9 +287,16 @@ LogicStatus ClusterAdmin::query_logic_node(const LogicConfig& node, bool is_brie
   return status;
 }
 
-std::vector<NodeReply<TimelineReply>> ClusterAdmin::query_timelines(const TimelineQuery& query) const {
+std::vector<NodeReply<TimelineReply>> ClusterAdmin::query_timelines(const TimelineQuery& query,
+                                                                    std::vector<Member>& members) const {
+  std::mutex mutex;
+  Tick newest_tick = 0;
   return query_in_parallel<TimelineReply>(config_.logic_nodes, [&](const LogicConfig& node) {
-    std::ignore = query_logic_node(node, /*is_brief=*/true);
+    LogicStatus status = query_logic_node(node, /*is_brief=*/true);
+    if (const std::scoped_lock lock(mutex); status.statistics.applied_tick > newest_tick) {
+      newest_tick = status.statistics.applied_tick;
+      members = std::move(status.members);
+    }
     return create_client(node).find_timeline_events(query);
   });
 }

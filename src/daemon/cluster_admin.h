@@ -63,8 +63,9 @@ class ClusterAdmin {
   [[nodiscard]] LogicStatus query_logic_node(const LogicConfig& node, bool is_brief = false) const;
   /// It does not check which node answers.
   [[nodiscard]] AdminClient create_client(const LogicConfig& node) const { return {node.admin_address, secret_}; }
-  /// Returns each logic node's events that match query.
-  [[nodiscard]] std::vector<NodeReply<TimelineReply>> query_timelines(const TimelineQuery& query) const;
+  /// Returns each logic node's events that match query. Sets members to those of the node with the newest state.
+  [[nodiscard]] std::vector<NodeReply<TimelineReply>> query_timelines(const TimelineQuery& query,
+                                                                      std::vector<Member>& members) const;
   /// Both query the configuration's nodes in parallel, run command if there is one, and return the status afterwards.
   [[nodiscard]] EdgeReplies query_edges(const Command& command = nullptr) const {
     return query_edges(config_.edges, command);

@@ -198,6 +198,7 @@ void EdgeNode::set_token_keys(std::vector<TokenKey> keys) {
     if (std::ranges::none_of(
             keys, [&](const TokenKey& key) { return key.id == old_key.id && key.secret == old_key.secret; })) {
       table_.end_instances_of_key(old_key.id);
+      view_.key_deletion_time = maintenance_time_;
     }
   }
   handshake_server_.set_token_keys(std::move(keys));

@@ -65,6 +65,7 @@ struct EdgeView {
   SiteStalls stalls;
   /// When the site last became able to render, after its start, a pause or the loss of its feed.
   TimePoint outage_end_time = distant_past;
+  TimePoint key_deletion_time = distant_past;  ///< Of the latest deletion of a token key.
 
   [[nodiscard]] Tick get_state_tick() const { return versions.empty() ? 0 : versions.back()->get_tick(); }
 

@@ -30,6 +30,9 @@ bool may_have_left_twin(const AttemptSummary& attempt) {
   return attempt.outcome == AttemptOutcome::cancelled || attempt.reason == AttemptReason::no_reply;
 }
 
+/// The time between two edges' deletions of one key.
+constexpr Duration key_deletion_skew_max = 2s;
+
 }  // namespace
 
 void ReportReceiver::handle_reports(TimePoint now, SessionReports message, Duration clock_offset,
@@ -49,7 +52,7 @@ void ReportReceiver::handle_reports(TimePoint now, SessionReports message, Durat
     report.start_time = convert_client_time(now, report.start_time, clock_offset).time_since_epoch();
     truncate_site_ids(report);
     if (std::optional<Freeze>& freeze = report.freeze) {
-      correct_freeze(now, *freeze, *context.view);
+      correct_freeze(now, TimePoint(report.start_time), *freeze, *context.view);
       if (!report.is_repeated && freeze->missed_refresh_count > 0 &&
           (freeze->cause == FreezeCause::network || freeze->cause == FreezeCause::reference_lost)) {
         context.exchange.network_freezes.push({record.identity.session_id, freeze->missed_refresh_count * tick_period});
@@ -83,11 +86,16 @@ bool ReportReceiver::try_accept_report(TimePoint now, const SessionReport& repor
   return true;
 }
 
-void ReportReceiver::correct_freeze(TimePoint now, Freeze& freeze, const EdgeView& view) {
+void ReportReceiver::correct_freeze(TimePoint now, TimePoint start_time, Freeze& freeze, const EdgeView& view) {
   // A client that no site answers cannot tell their failure from that of its network.
-  if (freeze.cause == FreezeCause::network &&
+  if ((freeze.cause == FreezeCause::network || freeze.cause == FreezeCause::unknown) &&
       now - view.outage_end_time < std::min(freeze.missed_refresh_count * tick_period, resumption_time_max)) {
     freeze.cause = FreezeCause::edge_failed;
+  }
+  // No site answers the tokens of a deleted key either, and this one cannot know which key the client had.
+  if (freeze.cause == FreezeCause::network && start_time < view.key_deletion_time + key_deletion_skew_max &&
+      view.key_deletion_time < start_time + freeze.missed_refresh_count * tick_period) {
+    freeze.cause = FreezeCause::unknown;
   }
   freeze_end_time_ = std::clamp(freeze_end_time_, now - reported_freeze_max, now);
   freeze.missed_refresh_count =

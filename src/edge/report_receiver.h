@@ -30,7 +30,7 @@ class ReportReceiver {
 
   /// Returns false if report exceeds the rate limit. The client then repeats it.
   [[nodiscard]] bool try_accept_report(TimePoint now, const SessionReport& report);
-  void correct_freeze(TimePoint now, Freeze& freeze, const EdgeView& view);
+  void correct_freeze(TimePoint now, TimePoint start_time, Freeze& freeze, const EdgeView& view);
 
   int confirmation_count_ = 0;  ///< Of the statuses that will yet confirm received_sequence_.
   std::shared_ptr<std::atomic<ReportSequence>> stored_sequence_ = std::make_shared<std::atomic<ReportSequence>>();

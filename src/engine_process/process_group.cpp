@@ -150,7 +150,8 @@ class SpawnOptions {
     sigfillset(&signals);
     pthread_sigmask(SIG_SETMASK, &signals, nullptr);
     std::vector<int> kept_descriptors{STDERR_FILENO};
-    std::ranges::transform(copies_ | std::views::values, std::back_inserter(kept_descriptors), &OwnedDescriptor::get_value);
+    std::ranges::transform(copies_ | std::views::values, std::back_inserter(kept_descriptors),
+                           &OwnedDescriptor::get_value);
     std::ranges::sort(kept_descriptors, std::greater());
     int last_descriptor = std::numeric_limits<int>::max();
     bool is_unshared = false;

@@ -1,1 +1,1 @@
-twinrender_add_test(device twinrender_simulator twinrender_creatures)
+twinrender_add_test(device twinrender_simulator twinrender_creatures twinrender_daemon)

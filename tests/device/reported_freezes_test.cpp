@@ -1,4 +1,5 @@
 // The freezes that edges count for twinrender_edge_missed_refreshes_total, against the players' own frames.
+#include "daemon/telemetry/event_json.h"
 #include "radios/radio_fixture.h"
 #include "simulator/procedures.h"
 #include "support/session_events.h"
@@ -97,6 +98,81 @@ TEST_F(ReportedFreezes, a_suspension_is_neither_a_failed_edge_nor_a_recovery) {
   ASSERT_EQ(events.size(), 2);
   EXPECT_EQ(events[0].report.freeze.value().cause, FreezeCause::edge_failed);
   EXPECT_EQ(events[1].report.attempt.value().kind, AttemptKind::recovery);
+}
+
+/// Returns the timeline's longest freeze of a player at a healthy edge. The fault lasts for duration.
+nlohmann::json describe_longest_freeze(const std::function<void(SimulatedCluster&)>& start_fault, Duration duration,
+                                       Duration refresh_interval = tick_period) {
+  Scenario scenario = create_street(1, 120);
+  add_player(scenario, 0, 0);
+  SimulatedCluster cluster(
+      scenario, get_tiny_game(),
+      {.state_check_interval = ticks_per_second,
+       .configure_player = [=](std::size_t, PlayerOptions& options) { options.refresh_interval = refresh_interval; }});
+  cluster.advance_time(3s);
+  start_fault(cluster);
+  cluster.advance_time(duration + 5s);
+  nlohmann::json longest = {{"freeze", 0.0}, {"cause", "none"}};
+  for (const SessionEvent& event : take_new_events(cluster.get_site("s1").get_node())) {
+    if (event.report.freeze && describe_event(event).at("freeze") > longest.at("freeze")) {
+      longest = describe_event(event);
+    }
+  }
+  return longest;
+}
+
+double measure_reported_freeze_s(Duration outage_duration, Duration refresh_interval = tick_period) {
+  const auto cut_radio = [=](SimulatedCluster& cluster) { cluster.get_player("p1").cut_radio(outage_duration); };
+  return describe_longest_freeze(cut_radio, outage_duration, refresh_interval).at("freeze");
+}
+
+TEST(ReportedFreeze, has_its_length_at_any_refresh_rate) {
+  for (const int rate_hz : {10, 30, 45, 60, 90}) {
+    EXPECT_NEAR(measure_reported_freeze_s(3s, Duration(1s) / rate_hz), 3, 0.3) << "rate_hz=" << rate_hz;
+  }
+}
+
+TEST(ReportedFreeze, of_a_deleted_key_has_an_unknown_cause) {
+  const auto delete_key = [](SimulatedCluster& cluster) {
+    EdgeNode& edge = cluster.get_site("s1").get_node();
+    TokenKey other_key = cluster.get_token_key();
+    ++other_key.id;
+    edge.set_token_keys({other_key});
+    cluster.schedule_at(cluster.get_time() + 3s, [&] { edge.set_token_keys({cluster.get_token_key()}); });
+  };
+  const nlohmann::json freeze = describe_longest_freeze(delete_key, 3s);
+  ASSERT_GT(freeze.at("freeze"), 2);
+  EXPECT_EQ(freeze.at("cause"), "unknown");
+}
+
+TEST(ReportedFreeze, of_a_tunnel_long_after_the_deletion_of_a_key_is_the_network) {
+  const auto start_fault = [](SimulatedCluster& cluster) {
+    TokenKey other_key = cluster.get_token_key();
+    ++other_key.id;
+    cluster.get_site("s1").get_node().set_token_keys({cluster.get_token_key(), other_key});
+    cluster.get_site("s1").get_node().set_token_keys({cluster.get_token_key()});
+    cluster.advance_time(3s);
+    cluster.get_player("p1").cut_radio(3s);
+  };
+  EXPECT_EQ(describe_longest_freeze(start_fault, 3s).at("cause"), "network");
+}
+
+TEST(ReportedFreeze, that_refusals_prolong_has_an_unknown_cause) {
+  // The instance expires in the tunnel, and so does the token.
+  const auto start_fault = [](SimulatedCluster& cluster) {
+    SimulatedDevice& player = cluster.get_player("p1");
+    const auto set_expiry = [&](std::int64_t expiry_unix_s) {
+      EXPECT_TRUE(player.get_client().set_credentials(
+          issue_credentials(cluster.get_token_key(), player.get_session_id(), expiry_unix_s)));
+    };
+    set_expiry(1);
+    player.cut_radio(20s);
+    cluster.advance_time(45s);
+    set_expiry(std::numeric_limits<std::int32_t>::max());
+  };
+  const nlohmann::json freeze = describe_longest_freeze(start_fault, 0s);
+  EXPECT_GT(freeze.at("freeze"), 40);
+  EXPECT_EQ(freeze.at("cause"), "unknown");
 }
 
 TEST(ReportedFreeze, of_a_dead_edge_beside_a_full_one_is_not_the_network) {

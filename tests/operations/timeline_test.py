@@ -17,6 +17,16 @@ PLAYER_COUNT = 28
 COMPLAINT_DELAY_S = 60
 
 
+class MembershipTest(ProcessFixture):
+    def test_timeline_names_the_members_that_it_has_not_asked(self) -> None:
+        self.site_ids = []
+        self.start_cluster([1, 77])
+        self.assertNotRegex(self.run_command("timeline", "--session", 1, "--json"), "only logic node")
+        self.write_config([1])
+        notes = json.loads(self.run_command("timeline", "--session", 1, "--json"))["notes"]
+        self.assertRegex(" ".join(notes), r"only logic node 77 has are missing")
+
+
 class BackendTimelineTest(PageFixture, ProcessFixture):
     def list_joins(self, site_id: str) -> list[Any]:
         """Returns the edge's log records of completed joins."""

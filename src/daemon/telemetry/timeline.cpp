@@ -16,7 +16,7 @@ std::string_view explain_cause(FreezeCause cause) {
   switch (cause) {
     case FreezeCause::radio:
     case FreezeCause::network:
-      return "the network lost or delayed frames or their requests";
+      return "frames did not arrive, and no server has reported a fault";
     case FreezeCause::edge_late:
       return "the server rendered late";
     case FreezeCause::feed:
@@ -30,7 +30,7 @@ std::string_view explain_cause(FreezeCause cause) {
     case FreezeCause::restore:
       return "an operator restored the world";
     case FreezeCause::unknown:
-      break;
+      return "servers refused the client, or an operator had just deleted a token key";
   }
   return "the client has named none that this release knows";
 }
@@ -145,11 +145,19 @@ json merge_timeline(std::span<const LogicConfig> nodes, std::span<const NodeRepl
 }
 
 json fetch_timeline(const ClusterConfig& config, const TimelineQuery& query) {
-  const std::vector<NodeReply<TimelineReply>> replies = ClusterAdmin(config).query_timelines(query);
+  LogicStatus membership;
+  std::vector<NodeReply<TimelineReply>> replies = ClusterAdmin(config).query_timelines(query, membership.members);
   if (std::ranges::none_of(replies, [](const NodeReply<TimelineReply>& reply) { return reply.status.has_value(); })) {
     throw AdminError(fmt::format("no logic node has answered: {}", replies.front().error));
   }
-  return merge_timeline(config.logic_nodes, replies);
+  ClusterConfig complete_config{.logic_nodes = config.logic_nodes};
+  LogicReplies unlisted_members;
+  EdgeReplies unlisted_edges;
+  add_unlisted_nodes(membership, complete_config, unlisted_members, unlisted_edges);
+  for (const NodeReply<LogicStatus>& member : unlisted_members) {
+    replies.push_back({.error = member.error});
+  }
+  return merge_timeline(complete_config.logic_nodes, replies);
 }
 
 std::string format_event_time(Duration unix_time) {
