@@ -22,6 +22,7 @@ from api_client import ApiClient, LogicConnection
 from audit_backend import READER_NAME, AuditBackend
 from backend_checker import ECHO_COMMAND, find_violation
 from cluster_fixture import TIMEOUT_S, open_url, wait_until
+from known_issue import expect_known_failure
 from process_fixture import ADMIN_PORT_OFFSET, ProcessFixture
 
 DESCRIPTION = json.loads((Path(__file__).parents[2] / "docs/backend-api.json").read_text())
@@ -149,8 +150,9 @@ class BackendProcessTest(BackendFixture):
     def test_integers_may_have_a_decimal_point_and_optional_fields_may_be_null(self) -> None:
         self.start_cluster([1])
         login = {"account_id": 7.0, "latitude": 0, "longitude": 0}
-        for fields, lifetime_s in (({"lifetime_s": 6e4}, 60000),
-                                   ({"lifetime_s": None, "session_id": None, "browser": None}, 3600)):
+        cases: list[tuple[dict[str, Any], int]] = [({"lifetime_s": 6e4}, 60000),
+                                                   ({"lifetime_s": None, "session_id": None, "browser": None}, 3600)]
+        for fields, lifetime_s in cases:
             expiry_unix_s = self.call_api("/v1/credentials", login | fields)["expiry_unix_s"]
             self.assertAlmostEqual(expiry_unix_s - time.time(), lifetime_s, delta=TIMEOUT_S)
         # The last one may be a rounded id of another account.
@@ -163,6 +165,24 @@ class BackendProcessTest(BackendFixture):
         self.addCleanup(connection.close)
         connection.request("GET", path, None, {"Authorization": authorization})
         return connection
+
+    def test_known_issue_chunked_body_may_have_a_trailer(self) -> None:
+        self.site_ids = []
+        self.start_cluster([1])
+        body = json.dumps(create_batch(1)).encode()
+
+        def post_chunk(trailer: bytes) -> int:
+            context = ssl.create_default_context(cafile=self.keys_directory / "authority.pem")
+            connection = LogicConnection(self.get_address(1), context, TIMEOUT_S)
+            self.addCleanup(connection.close)
+            connection.request("POST", "/v1/commands", b"%x\r\n%s\r\n0\r\n%s\r\n" % (len(body), body, trailer),
+                               {"Authorization": "Bearer " + self.read_secret(), "Transfer-Encoding": "chunked"})
+            return connection.getresponse().status
+
+        wait_until(lambda: post_chunk(b"") == 200)
+        status = post_chunk(b"Server-Timing: total;dur=1\r\n")
+        with expect_known_failure():
+            self.assertEqual(status, 200)
 
     def test_only_the_authorization_scheme_is_case_insensitive(self) -> None:
         self.site_ids = []

@@ -1,6 +1,7 @@
 // A session must not expire while an edge that may hear its client cannot commit renewals.
 #include <gtest/gtest.h>
 
+#include "support/known_issue.h"
 #include "support/logic_script.h"
 
 namespace twinrender {
@@ -59,6 +60,12 @@ TEST_F(SessionExpiry, resumes_once_a_disconnected_edge_is_presumed_to_have_stopp
   EXPECT_NE(find_session(served_session_id), nullptr);
   apply_entries_with_connected_edge(count_entries(4s));
   EXPECT_EQ(count_sessions(), 0U);
+}
+
+TEST_F(SessionExpiry, known_issue_spares_the_sessions_of_an_edge_that_returns_after_13_minutes) {
+  apply_entries_with_connected_edge(count_entries(13min));
+  apply_registrations(serving_boot_id, 1s);
+  EXPECT_KNOWN_FAILURE(EXPECT_NE(find_session(served_session_id), nullptr));
 }
 
 TEST_F(SessionExpiry, counts_from_the_time_at_which_a_restarted_edge_takes_the_lease) {
