@@ -15,7 +15,7 @@ static inline void exit_unless(bool condition, const char* message) {
 
 static inline twinrender_engine* connect_engine(void) {
   twinrender_engine* engine = NULL;
-  exit_unless(twinrender_engine_connect(&engine) == TWINRENDER_OK, 
+  exit_unless(twinrender_engine_connect(&engine) == TWINRENDER_OK,
               "this program must be started by an edge of a compatible release, and a launcher between the two must "
               "pass on the descriptors 20 and 21\n");
   return engine;

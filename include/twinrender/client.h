@@ -150,7 +150,8 @@ typedef enum twinrender_event_type {
   TWINRENDER_EVENT_RECOVERY_FINISHED = 4,
   TWINRENDER_EVENT_JOIN_REFUSED = 5,  ///< reason. No site admits the player, and the client keeps trying.
   /// reason. The handle has ended. "session_closed": the avatar is gone, and a new handle should have new credentials,
-  /// since the old ones open a new session at best. "session_replaced": another handle has resumed the session.
+  /// since the old ones open a new session at best. The rules or the backend may have closed it for a ban or a second
+  /// login, so ask the player before a new login. "session_replaced": another handle has resumed the session.
   /// "session_rolled_back": a restore has lost applied inputs or this handle's join, and a new handle with the same
   /// credentials continues from the restored state. "join_rejected": GameLogic::open_session has thrown.
   TWINRENDER_EVENT_SESSION_EXPIRED = 6,
@@ -163,8 +164,8 @@ typedef enum twinrender_event_type {
   /// reason, before the first frame. "session_resumed": the avatar is that of an earlier handle. "session_opened": it
   /// is new, also if an earlier session with these credentials has expired.
   TWINRENDER_EVENT_SESSION_STARTED = 10,
-  /// tick. A logic node had diverged and has been outvoted. Frames with a state_tick up to tick may have shown its
-  /// state, so a score or an entity may change without a cause. No input is lost.
+  /// tick. A logic node had diverged and has been outvoted. No frame has shown its state, but frames up to
+  /// tick may have been predicted or missing for that reason. No input is lost.
   TWINRENDER_EVENT_STATE_CORRECTED = 11,
 } twinrender_event_type;
 
@@ -202,8 +203,9 @@ twinrender_result twinrender_client_connect_with_decoder(const twinrender_settin
 /// Sends the pending inputs, ends the session and joins the network thread. Unless the handle has a live instance and
 /// no pending input, it first waits until an edge answers: usually for a round trip, at most for 2 s, and for 450 ms
 /// without a network. A handle from client_host.h does not wait. The inputs are applied at most once; to be sure of
-/// them, first wait for pending_input_count to reach 0. The session stays open if no edge has answered the handle. It
-/// also does if the handle has failed, as after a crash, so that a new handle can resume it. client may be null.
+/// them, first wait for pending_input_count to reach 0. The session stays open if no edge has admitted the handle and
+/// none with room answers meanwhile. It also does if the handle has failed, as after a crash, so that a new handle can
+/// resume it. client may be null.
 void twinrender_client_destroy(twinrender_client* client);
 /// Ends the handle with "session_replaced" and frees its capacity on the edges, but leaves the session open until it
 /// expires, so that a new handle can resume it. Pending inputs are applied at most once. Destroy the handle afterwards.

@@ -55,7 +55,7 @@ class World {
   virtual void put_entity(const Entity& entity) = 0;
   /// Also cancels the timer of id. Has no effect on an avatar, which lasts as long as its session.
   virtual void remove_entity(EntityId id) = 0;
-  /// Replaces the entity's timer. GameLogic::handle_timer runs once, in the first later log entry at or after tick.
+  /// Replaces id's timer. handle_timer() runs once, even without an entity, in the first later entry at or after tick.
   /// A restore postpones the replaced world's timers by a jump of the tick, and in format 9 the backup's by its age.
   virtual void set_timer(EntityId id, api::Tick tick) = 0;
 
@@ -82,7 +82,7 @@ class World {
 /// The game rules. Every logic node runs them, so they are deterministic and keep no state outside World. Payloads
 /// come from players and may be malformed. If a call throws, its changes are undone: the input is acknowledged without
 /// an effect, the timer is dropped, the session closes, or the join or restore is refused. If migrate_state() throws in
-/// the leader's trial on a copy of the world, its rules do not activate.
+/// a member's trial before the activation, its rules do not activate.
 class GameLogic {
  public:
   virtual ~GameLogic() = default;
@@ -111,8 +111,8 @@ class GameLogic {
   [[nodiscard]] virtual std::uint32_t get_rules_version() const { return 1; }
   /// Returns the rules with the next lower version that this build still contains, or null.
   [[nodiscard]] virtual const GameLogic* get_previous_rules() const { return nullptr; }
-  /// Converts the state of get_previous_rules(), at the start of the tick in which these rules activate and when an
-  /// older backup is restored. entity_ids holds every entity, in ascending order.
+  /// Converts the state of get_previous_rules(), when these rules activate or an older backup is restored. entity_ids
+  /// holds every entity, in ascending order. Its tick precedes the result's first by its pause: docs/integration.md.
   virtual void migrate_state(World& /*world*/, std::span<const EntityId> /*entity_ids*/) const {}
 
   /// Applies a command from the game's backend, once and in its producer's order. If it throws, the command counts as

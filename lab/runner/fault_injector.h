@@ -1,7 +1,7 @@
 #pragma once
 
-#include <set>
 #include <functional>
+#include <set>
 
 #include "faults/fault_targets.h"
 #include "history/records.h"

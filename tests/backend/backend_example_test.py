@@ -45,6 +45,12 @@ class BackendExampleTest(ClusterFixture):
     def expect_expiry(self, player: subprocess.Popen[str]) -> None:
         self.assertIn("the session expired", player.communicate(timeout=TIMEOUT_S)[0])
 
+    def test_example_names_a_missing_backend_address(self) -> None:
+        config_path = self.directory / "cluster.toml"
+        config_path.write_text('keys_directory = "keys"\n[[logic]]\nid = 1\n')
+        backend = self.start_process(sys.executable, "-B", BACKEND_PATH, config_path, "catches")
+        self.assertRegex(backend.communicate(timeout=TIMEOUT_S)[0], "^error: .* has a backend_address")
+
     def test_example_stores_each_catch_once_and_removes_players(self) -> None:
         self.write_scenario(["a", "b"])
         self.create_cluster()

@@ -13,6 +13,7 @@ cmake -S prefix/share/twinrender/examples -B build -G Ninja -DCMAKE_BUILD_TYPE=R
   -DCMAKE_DISABLE_FIND_PACKAGE_SDL2=ON
 cmake --build build
 prefix/bin/twinrender config validate --config prefix/share/twinrender/cluster.toml
+grep -q '^backend_address' prefix/share/twinrender/cluster.toml
 # A game loads only the server library of its own minor release.
 [[ "$(readelf --dynamic build/lanterns)" =~ libtwinrender_server\.so\.[0-9]+\.[0-9]+\] ]]
 
