@@ -66,9 +66,6 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
                   .handle_speculation_end = settings.report_pool_progress}),
         feed_(state_, clock_.get_clock(), edges, settings.apply_pool, settings.report_pool_progress),
         consensus_(now, settings.consensus, disk, *this, *this) {
-    if (settings.consensus.should_bootstrap && consensus_.get_status().last_index == 0) {
-      feed_.set_bootstrap_time(now);
-    }
     finish_event();
   }
 
@@ -430,6 +427,9 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
     }
     const ConsensusStatus status = consensus_.get_status();
     cluster_id_ = status.cluster_id;
+    if (status.has_seen_bootstrap) {
+      feed_.set_bootstrap_time(process_start_time_);
+    }
     if (state_.get_history_id().cluster_id != cluster_id_) {
       feed_.finish_updates(now_);
       replica_.set_cluster_id(cluster_id_);
@@ -700,6 +700,7 @@ class LogicNode::Implementation final : private ReplicatedStateMachine, private 
   std::optional<OperatorRequests> operator_requests_;
   std::optional<LoadController> load_controller_;
   std::uint64_t sampled_peer_byte_count_ = 0;
+  TimePoint process_start_time_ = now_;
   std::uint64_t leader_term_ = 0;
   std::uint64_t term_start_clock_epoch_ = 0;
   Tick term_start_tick_ = 0;  ///< The applied tick at which this node became the ready leader.

@@ -97,7 +97,7 @@ struct FeedPong {
   std::uint64_t predecessor_id = 0;
   /// The clusters whose world this one continues or has replaced, by `recover` or `restore`.
   std::vector<std::uint64_t> ancestor_ids;
-  /// The age of this process, if it has started with an empty directory and `--bootstrap`, and has ancestor_ids.
+  /// The age of this process, if it has taken part in the bootstrap of its cluster, and has ancestor_ids.
   std::optional<Duration> bootstrap_age;
 
   static void visit_fields(auto& self, auto& visit) {

@@ -307,7 +307,8 @@ class RecoverTest(ProcessFixture):
         self.site_ids = []
         self.start_cluster([1, 2])
         self.kill_processes(1, 2)
-        self.write_config([1])
+        self.get_data_directory(3).mkdir()
+        self.write_config([1, 3])
         self.recover_cluster("--accept-data-loss")
         abandoned_path = shutil.copy(self.config_path, self.cluster_directory / "abandoned.toml")
         self.cluster_id_line = ""
@@ -315,14 +316,19 @@ class RecoverTest(ProcessFixture):
         self.recover_cluster("--accept-data-loss")
         self.start_ready_nodes(2)
         self.site_ids = ["a"]
-        self.write_config([1, 2])
+        self.write_config([1, 2, 3])
         self.start_ready_nodes("a")
         cluster_id = self.get_node_status("a")["cluster_id"]
 
         self.kill_processes(2)
         wait_until(lambda: self.get_statistic("a", "feed_lag") > 3)
         self.start_process(1, "logic", "--id", 1, "--config", abandoned_path)
-        wait_until(lambda: self.get_statistic(1, "applied_tick") > 0 and self.is_ready(1))
+        # This node only joins, so it must not vouch for the age of its cluster.
+        shutil.rmtree(self.get_data_directory(3))
+        self.start_process(3, "logic", "--id", 3, "--config", abandoned_path, "--bootstrap")
+        self.wait_until_ready(1, 3)
+        tick = self.get_statistic(3, "applied_tick")
+        wait_until(lambda: self.get_statistic(3, "applied_tick") > tick + 120)
         self.wait_for_condition("a", "foreign_feed_nodes")
         self.assertEqual(self.get_node_status("a")["cluster_id"], cluster_id)
 

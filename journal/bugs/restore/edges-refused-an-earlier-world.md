@@ -12,7 +12,8 @@ An edge never follows an ancestor, a cluster that it has left, or one without a 
 
 **A wrong first version.** It followed any cluster with a common ancestor after 2 s without a tick. A tester recovered two survivors separately, and let the abandoned one boot again:
 a pause of the live cluster moved the edge there for good. Siblings have no order in their logs, and their tick counts say nothing about when they were created.
-The age of a process that has bootstrapped does, so it replaced the timeout.
+The age of a process that has bootstrapped does, so it replaced the timeout. At first the option `--bootstrap` counted as that,
+and the same tester let such a node join the abandoned cluster. Now its gate must have found no entry after the first.
 
 **What remains.** An edge that starts during the outage knows only its configured id. Like one that was paused, it cannot relate a backup from before that cluster.
 

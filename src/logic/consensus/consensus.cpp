@@ -741,7 +741,9 @@ ConsensusStatus Consensus::get_status() const {
           .is_clock_suspect = node.context.lost_time_detector.is_suspect(),
           .is_suspended = node.participant && !node.is_in_raft(),
           .needs_edge_positions = !is_caught_up || node.resumption_check,
-          .outdated_voter_id = leader != nullptr ? leader->find_outdated_voter() : 0};
+          .outdated_voter_id = leader != nullptr ? leader->find_outdated_voter() : 0,
+          .has_seen_bootstrap = node.recovery.get_gate_passage() != GatePassage::waiting &&
+                                node.recovery.get_recovery_position().index <= 1};
 }
 
 ConsensusDiagnostics Consensus::get_diagnostics(TimePoint now) const {

@@ -129,6 +129,8 @@ struct ConsensusStatus {
   /// Only on the leader of four voters: one that has not stored the latest membership, or 0. After a growth from three,
   /// it may still complete a quorum of those.
   NodeId outdated_voter_id = 0;
+  /// The last gate found no entry after the bootstrap's, so the cluster's history has begun since this process started.
+  bool has_seen_bootstrap = false;
 };
 
 /// What let a node through the rejoin gate.
