@@ -76,8 +76,6 @@ In the first of those runs the capacity fell to 16 sessions. A stall leaves the 
 - On a link of 1.1 times their mean traffic, sessions still miss 1 to 4% of their refreshes, and up to 0.06% beside a free neighbor. Peaks of the frame size exceed such a link,
   but the bound was not computed.
 - Gaps of 250 ms on a queue of 6 packets, recoveries at 64 kbit/s and the doubled load at 10% radio loss remain. None is shown to be physical.
-- After a dip, repairs can keep a shared queue of 50 ms overflowing for 17 s, at up to five times the load. The drops hit fewer than half of the sessions, so the median loss is 0 and the edge ignores them.
-  That is why `a_path_with_a_queue_of_600_ms_is_not_flooded_15_s_after_a_dip` depends on its seed. A threshold on the lost bytes was not tried: it would also let a minority's own path limit all sessions.
 - The uplink has no test for policers, since its messages are single datagrams.
 
 ## Failures and wrong guesses

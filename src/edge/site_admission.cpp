@@ -289,7 +289,7 @@ void SiteAdmission::regulate_load(TimePoint now, LoadSample sample) {
   }
   const bool was_link_limited = egress_.get_controller().is_limited();
   sample.has_delivery_stopped = !table.has_confirmation_after(now - confirmation_timeout);
-  egress_.record_sample(now, sample, table.compute_median_loss_share(), limited_instance_count_ > 0);
+  egress_.record_sample(now, sample, table.compute_shared_loss_share(), limited_instance_count_ > 0);
   // Frame rates follow a probe of the link without delay.
   if (was_link_limited && !egress_.get_controller().is_holding() &&
       estimator_.get_estimate(false).limit_name == "egress") {
