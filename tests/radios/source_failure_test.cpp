@@ -228,7 +228,7 @@ TEST(KnownIssue, recoveries_under_a_sudden_loss_of_45_percent_take_under_2_s) {
   EXPECT_KNOWN_FAILURE(EXPECT_EQ(late_count, 0));
 }
 
-TEST(KnownIssue, recovery_on_an_uplink_of_64_kbit_per_s_takes_under_2_s_after_a_crash) {
+TEST(SlowUplink, recovery_from_a_crash_takes_under_2_s_at_64_kbit_per_s_with_any_queue) {
   Scenario scenario = create_street(8, 40);
   scenario.link.base_delay_ms = 30;
   Duration recovery_time_max{};
@@ -237,7 +237,7 @@ TEST(KnownIssue, recovery_on_an_uplink_of_64_kbit_per_s_takes_under_2_s_after_a_
       recovery_time_max = std::max(recovery_time_max, measure_recovery_on_uplink(64, queue_packets, {}, scenario));
     }
   }
-  EXPECT_KNOWN_FAILURE(EXPECT_LT(recovery_time_max, 2s));
+  EXPECT_LT(recovery_time_max, 2s);
 }
 
 TEST(KnownIssue, recovery_on_an_uplink_of_64_kbit_per_s_takes_under_2_s_after_a_tunnel) {
@@ -410,6 +410,21 @@ TEST(LossyRadio, outages_of_over_1_s_replace_no_healthy_source) {
     EXPECT_EQ(std::ranges::count(cluster.get_attempts(player.id), AttemptKind::recovery, &HandoverRecord::kind), 0)
         << player.id;
   }
+}
+
+TEST(KnownIssue, random_loss_causes_no_hedge) {
+  Scenario scenario = create_street(2, 10);
+  scenario.link.loss_percent = 10;
+  add_players(scenario, 12, 0, 0);
+  std::ptrdiff_t hedge_count = 0;
+  for (; scenario.seed <= 400 && hedge_count == 0; ++scenario.seed) {
+    SimulatedCluster cluster(scenario, get_tiny_game());
+    cluster.advance_time(5s);
+    for (const ScenarioPlayer& player : scenario.players) {
+      hedge_count += std::ranges::count(cluster.get_attempts(player.id), AttemptKind::recovery, &HandoverRecord::kind);
+    }
+  }
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(hedge_count, 0));
 }
 
 }  // namespace

@@ -33,6 +33,13 @@ Attempt::Attempt(TimePoint now, const ClientContext& context, AttemptKind kind, 
   }
 }
 
+void Attempt::record_reply(TimePoint now, TimePoint send_time, Duration expected_round_trip) {
+  if (now - send_time > expected_round_trip + silence_timeout &&
+      send_time <= start_time + summary.admitted_after.value_or(Duration{})) {
+    queued_reply_time = now;
+  }
+}
+
 AttemptSummary Attempt::summarize(TimePoint end_time, AttemptOutcome outcome, Tick requested_tick) const {
   const SimilarityGate& gate = comparison.gate;
   AttemptSummary result = summary;

@@ -20,6 +20,10 @@ struct Attempt {
   Attempt(TimePoint now, const ClientContext& context, AttemptKind kind, StreamEpoch stream_epoch, const Stream* source,
           Candidate candidate);
 
+  /// Call it for each handshake reply on a limited uplink. A delayed reply to a request that preceded the attach, or
+  /// the twin's first update, shows that this datagram was still in the uplink's queue.
+  void record_reply(TimePoint now, TimePoint send_time, Duration expected_round_trip);
+
   /// requested_tick is the last tick that the source has rendered beside the twin, or 0 without an overlap.
   [[nodiscard]] AttemptSummary summarize(TimePoint end_time, AttemptOutcome outcome, Tick requested_tick) const;
   [[nodiscard]] AttemptOutcome get_failure_outcome() const {
@@ -45,6 +49,8 @@ struct Attempt {
   bool is_load_queue_accepted = false;  ///< Although it is too long for the source's drain. See LoadQueueFilter.
   /// Of the first status in which the twin's renderer has loaded and warms up.
   TimePoint warm_up_time = never;
+  /// The destination's silence counts from then on. See record_reply().
+  TimePoint queued_reply_time = distant_past;
   /// Set at admission.
   std::unique_ptr<Stream> twin;
 };

@@ -50,6 +50,9 @@ SearchEnvironment create_search_environment(ClientContext& context) {
 
 void AttemptStateMachine::handle_reply(TimePoint now, const HandshakeReply& reply) {
   receive_time_ = now;
+  if (source_ && attempt_ && context_.uplink.has_recent_limit()) {
+    attempt_->record_reply(now, TimePoint(reply.prefix.send_time), source_->get_round_trip());
+  }
   const Candidate* candidate = search_ ? search_->handle_reply(now, reply) : nullptr;
   if (auto* probing = std::get_if<Probing>(&state_); probing != nullptr && candidate == nullptr) {
     const bool had_reply = probing->probe.has_reply();
@@ -79,7 +82,12 @@ void AttemptStateMachine::record_probe_result(TimePoint now, const Candidate& se
     first_state_tick_ = status.state_tick;
   }
   if (source_) {
-    detector_.get_silence().record_probe_reply(now, round_trip, server.site.id == source_->get_site().id);
+    // A later round omits the source's server while its status is fresh, so its lack of a reply shows no crash.
+    if (!search_ || search_->is_in_first_round(now - round_trip)) {
+      detector_.get_silence().record_probe_reply(now, round_trip, server.site.id == source_->get_site().id);
+    } else {
+      detector_.get_silence().record_twin_datagram(now, round_trip);
+    }
     // Jitter looks like a queue, and only an attempt tells them apart. Another one needs a link that is too wide for
     // the frames to fill a queue.
     const bool has_recent_attempt = now - starvation_attempt_time_ < damping_window;
@@ -344,7 +352,7 @@ TimePoint AttemptStateMachine::get_retransmission_time(const Requesting& state) 
 }
 
 void AttemptStateMachine::advance_from(TimePoint now, Requesting& state) {
-  state.deadline = attempt_->start_time + get_response_timeout();
+  state.deadline = std::max(attempt_->start_time, attempt_->queued_reply_time) + get_response_timeout();
   if (now >= state.deadline) {
     fail_attempt(now, AttemptReason::no_reply);
   } else if (now >= get_retransmission_time(state)) {
@@ -692,7 +700,7 @@ std::optional<AttemptReason> AttemptStateMachine::find_twin_failure(TimePoint no
     return AttemptReason::twin_late;
   }
   // An instance may send nothing until the first requested tick is due.
-  if (now - twin.get_activity_time() >
+  if (now - std::max(twin.get_activity_time(), attempt_->queued_reply_time) >
       std::max(get_response_timeout(), context_.playout.get_timing().pose_lead + silence_timeout)) {
     return AttemptReason::twin_silent;
   }

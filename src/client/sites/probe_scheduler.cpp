@@ -116,15 +116,19 @@ const Candidate* ProbeScheduler::handle_reply(TimePoint now, const HandshakeRepl
   }
   Candidate& candidate = entry->candidate;
   const Duration round_trip = now - probe_time;
+  const Duration previous_excess = excess_round_trip_;
   record_round_trip(now, round_trip);
+  // The replies of a paused site have falling round trips, and those behind a queue of probes have rising ones.
+  const bool is_queue_growing = is_congested(now) && excess_round_trip_ > previous_excess + retransmission_interval;
   // A site's first reply says nothing about a queue.
   if (entry->round_trip_min != Duration::max()) {
     entry->queueing_delay = queueing_delay_ = std::max(round_trip - entry->round_trip_min, Duration{});
   }
   entry->round_trip_min = std::min(entry->round_trip_min, round_trip);
   queue_end_time_ = now + std::min(entry->queueing_delay, status_lifetime);
-  // A slow reply may have waited at a paused site, so the round trip is measured again.
-  if (!candidate.status && round_trip > expected_round_trip_ + silence_timeout &&
+  // A slow reply may have waited at a paused site, so the round trip is measured again. Behind a growing
+  // queue, that probe would only be slower.
+  if (!candidate.status && !is_queue_growing && round_trip > expected_round_trip_ + silence_timeout &&
       probe_time < entry->slow_reply_time.value_or(never)) {
     entry->slow_reply_time = entry->slow_reply_time.value_or(now);
     return nullptr;

@@ -76,6 +76,10 @@ class SiteSearch {
   /// See ProbeScheduler for these two.
   [[nodiscard]] Duration get_queueing_delay(std::uint32_t tag) const { return scheduler_.get_queueing_delay(tag); }
   [[nodiscard]] TimePoint get_queue_end_time() const { return scheduler_.get_queue_end_time(); }
+  /// True if a probe sent at probe_time belongs to the only round that asks all servers of the scope at once.
+  [[nodiscard]] bool is_in_first_round(TimePoint probe_time) const {
+    return probe_time < start_time_ + retransmission_interval;
+  }
   /// True once the search has outlasted an ordinary recovery and a leader failover.
   [[nodiscard]] bool is_prolonged(TimePoint now) const { return now - start_time_ >= status_lifetime; }
   /// True once recovery_deadline leaves time for no more than one attempt.
