@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "support/feed_cluster.h"
+#include "support/known_issue.h"
 
 namespace twinrender {
 namespace {
@@ -230,6 +231,75 @@ TEST_F(RecordFetching, changes_beyond_the_rate_of_the_link_delay_only_their_own_
   EXPECT_LT(measure_completion_time(), 1s);
   expect_records_of_leader();
 }
+
+/// The parameter is the delay of each direction of the links.
+class ChangingRecords : public RecordFetching, public testing::WithParamInterface<Duration> {
+ protected:
+  /// Each session but the first then rewrites record_count records in every tick. Returns the number of ticks after
+  /// which the edge lacked a record.
+  int count_incomplete_ticks(std::size_t record_count, int tick_count) {
+    rules.rewritten_record_count = record_count;
+    int incomplete_count = 0;
+    for (int count = 0; count < tick_count; ++count) {
+      ++sequence_;
+      for (std::uint32_t id = 1; id <= last_session_id; ++id) {
+        client.submit_command(
+            InputCommand{id, sequence_, sequence_ - 1, {1}, version->find_session(id)->incarnation_number});
+      }
+      run_for(tick_period);
+      incomplete_count += version->get_incomplete_session_ids().empty() ? 0 : 1;
+    }
+    return incomplete_count;
+  }
+
+  void SetUp() override {
+    for (std::size_t index = 0; index < node_count; ++index) {
+      restart_node(index, rules);
+      nodes[index]->uplink.delay = nodes[index]->downlink.delay = GetParam();
+    }
+    run_for(3s);
+    join_sessions(40, boot_id);
+    ASSERT_LT(measure_completion_time(), 1s);
+  }
+
+ private:
+  InputSequence sequence_ = 0;
+};
+
+TEST_P(ChangingRecords, stay_complete_on_a_link_that_carries_them) {
+  limit_links(link_time_per_byte / 5);
+  EXPECT_EQ(count_incomplete_ticks(4, 120), 0);
+  // A step that exceeds the burst size delays some sessions until the rate has grown.
+  EXPECT_LT(count_incomplete_ticks(10, 60), 30);
+  EXPECT_EQ(count_incomplete_ticks(10, 60), 0);
+  expect_records_of_leader();
+}
+
+TEST_P(ChangingRecords, leave_the_feed_running_after_the_link_has_narrowed) {
+  std::ignore = count_incomplete_ticks(5, 60);
+  limit_links();
+  for (int count = 0; count < 300; ++count) {
+    std::ignore = count_incomplete_ticks(5, 1);
+    ASSERT_TRUE(version->find_session(1)->has_all_records()) << "count=" << count;
+    ASSERT_LT(nodes[0]->logic->get_state().get_tick() - version->get_tick(), 10U) << "count=" << count;
+  }
+  EXPECT_LT(take_longest_gap(), 100ms);
+}
+
+TEST_P(ChangingRecords, known_issue_sessions_share_a_link_that_is_too_narrow) {
+  limit_links();
+  std::ignore = count_incomplete_ticks(8, 60);
+  int first_complete_count = 0;
+  int last_complete_count = 0;
+  for (int count = 0; count < 120; ++count) {
+    std::ignore = count_incomplete_ticks(8, 1);
+    first_complete_count += version->find_session(2)->has_all_records() ? 1 : 0;
+    last_complete_count += version->find_session(last_session_id)->has_all_records() ? 1 : 0;
+  }
+  EXPECT_KNOWN_FAILURE(EXPECT_GE(2 * last_complete_count, first_complete_count));
+}
+
+INSTANTIATE_TEST_SUITE_P(RecordFetching, ChangingRecords, testing::Values(4ms, 25ms));
 
 TEST_F(RecordFetching, records_that_differ_from_their_digest_are_ignored) {
   join_sessions(10, other_edge_id);

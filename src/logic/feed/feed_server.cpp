@@ -28,6 +28,11 @@ bool FeedServer::handle_request(TimePoint now, ConnectionId connection_id, const
   }
   connection.window.retain_newest_updates(connection.sent_update_count - request.received_update_count +
                                           connection.held_updates.size());
+  const std::size_t previous_refill_size = connection.change_rate.get_refill_size();
+  connection.change_rate.retain_newest_updates(now, connection.sent_update_count - request.received_update_count);
+  if (connection.is_streaming && connection.change_rate.get_refill_size() != previous_refill_size) {
+    builder_.set_refill_size(connection.boot_id, connection.change_rate.get_refill_size());
+  }
   if (request.site_position && is_valid_position(*request.site_position)) {
     connection.site_position = request.site_position;
   }
@@ -125,13 +130,13 @@ void FeedServer::send_tick(TimePoint now, const TickEvents& events) {
   if (events.is_world_replaced) {
     suspend_subscriptions();
   }
-  builder_.build_updates(events, clock_.read(now), std::bind_front(&FeedServer::queue_updates, this));
+  builder_.build_updates(events, clock_.read(now), std::bind_front(&FeedServer::queue_updates, this, now));
   start_waiting_streams(now);
 }
 
 void FeedServer::send_built_updates(TimePoint now) {
   if (is_building()) {
-    queue_updates(builder_.take_updates());
+    queue_updates(now, builder_.take_updates());
     start_waiting_streams(now);
   }
 }
@@ -141,12 +146,12 @@ void FeedServer::finish_updates(TimePoint now) {
   send_built_updates(now);
 }
 
-void FeedServer::queue_updates(std::vector<UpdateShards::Update> updates) {
+void FeedServer::queue_updates(TimePoint now, std::vector<UpdateShards::Update> updates) {
   // The smallest updates leave first, so that no edge waits for one that sees more.
   std::ranges::sort(updates, {},
                     [](const auto& update) { return std::pair(update.message.size(), update.connection_id); });
   for (UpdateShards::Update& update : updates) {
-    queue_update(update.connection_id, std::move(update.message));
+    queue_update(now, update.connection_id, std::move(update.message));
   }
 }
 
@@ -190,7 +195,8 @@ void FeedServer::try_start_stream(TimePoint now, ConnectionId connection_id, Con
     const Duration size_interval = Duration(tick_period) * std::ssize(snapshot) / snapshot_bytes_per_tick_max;
     snapshot_allowance_.spend(now, std::max({snapshot_interval, entity_interval, size_interval}));
     ++statistics_.snapshot_count;
-    queue_update(connection_id, std::move(snapshot));
+    builder_.set_refill_size(connection.boot_id, connection.change_rate.get_refill_size());
+    queue_update(now, connection_id, std::move(snapshot));
   }
 }
 
@@ -200,10 +206,10 @@ void FeedServer::stop_stream(Connection& connection) {
   }
 }
 
-void FeedServer::queue_update(ConnectionId connection_id, Bytes message) {
+void FeedServer::queue_update(TimePoint now, ConnectionId connection_id, Bytes message) {
   Connection& connection = connections_.at(connection_id);
   connection.window.add_update(message.size());
-  connection.held_updates.push_back({state_.get_tick(), std::move(message)});
+  connection.held_updates.push_back({state_.get_tick(), now, std::move(message)});
   send_confirmed_updates(connection_id, connection);
   if (connection.window.is_full()) {
     stop_stream(connection);
@@ -214,6 +220,7 @@ void FeedServer::send_confirmed_updates(ConnectionId connection_id, Connection& 
   for (std::deque<HeldUpdate>& updates = connection.held_updates;
        !updates.empty() && updates.front().tick <= confirmed_tick_; updates.pop_front()) {
     ++connection.sent_update_count;
+    connection.change_rate.add_update(updates.front().build_time, updates.front().message.size());
     statistics_.byte_count += updates.front().message.size();
     sender_.send_message(connection_id, std::move(updates.front().message));
   }

@@ -74,6 +74,7 @@ class FeedServer {
  private:
   struct HeldUpdate {
     Tick tick = 0;
+    TimePoint build_time;
     Bytes message;
   };
 
@@ -89,6 +90,7 @@ class FeedServer {
     std::uint64_t sent_update_count = 0;
     /// Once it is full, the edge gets nothing more until it has acknowledged all updates, and then a snapshot.
     SendWindow window;
+    RecordChangeRate change_rate;
     std::deque<HeldUpdate> held_updates;  ///< They count in window, which bounds them.
   };
 
@@ -97,8 +99,8 @@ class FeedServer {
   void try_start_stream(TimePoint now, ConnectionId connection_id, Connection& connection);
   void stop_stream(Connection& connection);
   void start_waiting_streams(TimePoint now);
-  void queue_updates(std::vector<UpdateShards::Update> updates);
-  void queue_update(ConnectionId connection_id, Bytes message);
+  void queue_updates(TimePoint now, std::vector<UpdateShards::Update> updates);
+  void queue_update(TimePoint now, ConnectionId connection_id, Bytes message);
   void send_confirmed_updates(ConnectionId connection_id, Connection& connection);
 
   const LogicState& state_;

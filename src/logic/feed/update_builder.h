@@ -5,6 +5,7 @@
 #include <map>
 
 #include "logic/feed/interest_map.h"
+#include "logic/feed/record_change_rate.h"
 #include "logic/feed/site_neighborhood.h"
 #include "logic/state/logic_state.h"
 
@@ -23,6 +24,8 @@ class UpdateBuilder {
   void remove_edge(BootId boot_id);
   /// Adds members to the next update of every subscribed edge, and to every later snapshot.
   void set_members(std::vector<FeedNode> members);
+  /// See RecordChangeRate. Requires that the edge is subscribed.
+  void set_refill_size(BootId boot_id, std::size_t size) { edges_.at(boot_id).refill_size = size; }
   void set_corrected_tick(Tick tick) { corrected_tick_ = tick; }
   void set_position(TaggedPosition position) { position_ = position; }
   /// These two add the last entry's changes to the next update of every subscribed edge. The first completes the
@@ -46,6 +49,7 @@ class UpdateBuilder {
     Bytes inputs;
     bool can_fetch_records = false;
     std::size_t change_allowance = 0;  ///< The bytes of changed records that the next update may hold.
+    std::size_t refill_size = changed_record_refill_size_min;
     /// The sessions whose accounts the next update restates, each with the tick as of which the edge probably has it.
     std::map<SessionId, Tick> restated_accounts;
     std::vector<std::pair<SessionId, RecordKey>> changed_records;

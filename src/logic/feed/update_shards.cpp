@@ -73,6 +73,11 @@ void UpdateShards::update_builders() {
     shard.builder.set_position(position_);
   }
   changed_members_.reset();
+  for (const auto& [boot_id, size] : std::exchange(changed_refill_sizes_, {})) {
+    if (const auto entry = shard_indexes_.find(boot_id); entry != shard_indexes_.end()) {
+      shards_[entry->second].builder.set_refill_size(boot_id, size);
+    }
+  }
 }
 
 std::size_t UpdateShards::choose_thread_count(const TickEvents& events) const {

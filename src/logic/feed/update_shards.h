@@ -42,7 +42,8 @@ class UpdateShards {
   [[nodiscard]] std::pair<Bytes, std::size_t> add_edge(const Subscription& subscription, const TickClockReading& clock);
   /// The edge gets no further update, not even from a running build.
   void remove_edge(BootId boot_id);
-  /// These three take effect with the next snapshot or build.
+  /// These four take effect with the next snapshot or build.
+  void set_refill_size(BootId boot_id, std::size_t size) { changed_refill_sizes_[boot_id] = size; }
   void set_members(const std::vector<FeedNode>& members) { changed_members_ = members; }
   void set_corrected_tick(Tick tick) { corrected_tick_ = tick; }
   void set_position(TaggedPosition position) { position_ = position; }
@@ -84,6 +85,7 @@ class UpdateShards {
   /// The edges that are still in their shard although they have been removed, with its index.
   std::vector<std::pair<BootId, std::size_t>> removed_edges_;
   std::optional<std::vector<FeedNode>> changed_members_;
+  absl::flat_hash_map<BootId, std::size_t> changed_refill_sizes_;
   Tick corrected_tick_ = 0;
   TaggedPosition position_;
   std::shared_ptr<TaskLoop> loop_;
