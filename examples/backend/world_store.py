@@ -36,7 +36,7 @@ def open_database(path: Path) -> sqlite3.Connection:
     database = sqlite3.connect(path, timeout=30)
     database.executescript("""
         PRAGMA journal_mode = WAL;
-        CREATE TABLE IF NOT EXISTS commands (sequence INTEGER PRIMARY KEY, payload BLOB NOT NULL, tick INTEGER);
+        CREATE TABLE IF NOT EXISTS commands (sequence INTEGER PRIMARY KEY, data BLOB NOT NULL, tick INTEGER);
         CREATE TABLE IF NOT EXISTS producers (replaced_name TEXT UNIQUE, name TEXT, sequence_offset INTEGER,
                                               history_id TEXT);
         CREATE TABLE IF NOT EXISTS event_cursor (id INTEGER PRIMARY KEY, cursor TEXT NOT NULL);
@@ -46,6 +46,11 @@ def open_database(path: Path) -> sqlite3.Connection:
                                                   PRIMARY KEY (history, sequence));
         CREATE TABLE IF NOT EXISTS lost_events (history_id TEXT, first_sequence INTEGER, last_sequence INTEGER);
     """)
+    with database:
+        database.execute("BEGIN IMMEDIATE")
+        # The writer of release 0.6.0 knows one producer name, under which it would apply later commands again.
+        if database.execute("SELECT 1 FROM pragma_table_info('commands') WHERE name = 'payload'").fetchone():
+            database.execute("ALTER TABLE commands RENAME COLUMN payload TO data")
     return database
 
 
@@ -76,7 +81,7 @@ class CommandWriter:
         if (size := max((len(payload) for payload, in rows), default=0)) > COMMAND_SIZE_MAX:
             raise ValueError(f"a command has size={size}, and the limit is {COMMAND_SIZE_MAX} bytes")
         with self.database:
-            self.database.executemany("INSERT INTO commands (payload) VALUES (?)", rows)
+            self.database.executemany("INSERT INTO commands (data) VALUES (?)", rows)
 
     def submit_commands(self) -> None:
         """Returns once the world has applied every stored command. That includes those that a restore has undone."""
@@ -105,7 +110,7 @@ class CommandWriter:
 
     def load_batch(self, producer: Producer, first_sequence: int) -> list[bytes]:
         last_sequence = min(producer.last_sequence, first_sequence + BATCH_COMMAND_COUNT_MAX - 1)
-        rows = self.database.execute("SELECT payload FROM commands WHERE sequence BETWEEN ? AND ? ORDER BY sequence",
+        rows = self.database.execute("SELECT data FROM commands WHERE sequence BETWEEN ? AND ? ORDER BY sequence",
                                      (first_sequence, last_sequence)).fetchall()
         if len(rows) <= last_sequence - first_sequence:
             raise RuntimeError(f"the world needs the commands from sequence={first_sequence}, which were deleted")

@@ -13,7 +13,7 @@ namespace twinrender {
 namespace {
 
 /// A frame needs a commit within this time before its display: its prediction, and as much for its delay.
-constexpr double commit_age_max_us = 2 * prediction_tick_count_max * second_us / ticks_per_second;
+constexpr double commit_age_max_us = 2.0 * prediction_tick_count_max * second_us / ticks_per_second;
 /// The tick clock may have stopped since an earlier frame.
 constexpr double origin_age_max_us = 5 * second_us;
 

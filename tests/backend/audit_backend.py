@@ -119,7 +119,7 @@ class AuditBackend:
             raise TimeoutError(f"no verdict: the reader is at tick {tick} of {last_tick} after {timeout_s} s")
 
     def load_commands(self) -> dict[str, list[CommandRow]]:
-        return {name: self.databases[name].execute("SELECT payload, tick FROM commands ORDER BY sequence").fetchall()
+        return {name: self.databases[name].execute("SELECT data, tick FROM commands ORDER BY sequence").fetchall()
                 for name in self.rates}
 
     def query_events(self) -> sqlite3.Cursor:

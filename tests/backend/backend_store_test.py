@@ -52,6 +52,22 @@ class WorldStoreTest(BackendFixture):
         self.database.backup(copy)
         return copy
 
+    def test_store_upgrades_an_earlier_database_and_stops_its_writer(self) -> None:
+        """That writer would submit the commands of later producer names again."""
+        earlier_database = sqlite3.connect(self.directory / "earlier.db", isolation_level=None)
+        self.addCleanup(earlier_database.close)
+        earlier_database.execute(
+            "CREATE TABLE commands (sequence INTEGER PRIMARY KEY, payload BLOB NOT NULL, tick INTEGER)")
+        earlier_database.execute("INSERT INTO commands (payload) VALUES (?)", (ECHO_COMMAND.pack(1, 1, 1),))
+        database = open_database(self.directory / "earlier.db")
+        self.addCleanup(database.close)
+        writer = CommandWriter(self.client, database, "p")
+        writer.add_commands([ECHO_COMMAND.pack(1, 1, 2)])
+        writer.submit_commands()
+        self.assertEqual(self.read_values(), [1, 2])
+        with self.assertRaisesRegex(sqlite3.OperationalError, "payload"):
+            earlier_database.execute("SELECT payload FROM commands")
+
     def test_store_follows_the_world_between_histories_that_share_sequence_numbers(self) -> None:
         histories: dict[str, list[int]] = {}
 

@@ -6,6 +6,7 @@
 #include "history/history_replay.h"
 #include "history/history_tables.h"
 #include "history/report_format.h"
+#include "support/known_issue.h"
 #include "support/temporary_directory.h"
 #include "test_history.h"
 
@@ -239,19 +240,6 @@ std::vector<HistoryCase> get_quorum_cases() {
       create_case("two_of_six_voters", {recovery}, 6, {create_pause("logic:1"), create_pause("logic:4")}),
       create_case("gate_awaits_the_dead_one_of_three_voters", {}, 3,
                   {{"kill", "logic:3", second_us}, {"kill", "logic:2", 7'000'000, 7'010'000}}, 450),
-      {"frames_that_a_stall_has_delayed_prove_no_commit",
-       {},
-       [](TestHistory& test) {
-         test.scenario.logic_voters = 3;
-         test.faults = {{"kill", "logic:3", second_us}, {"kill", "logic:2", 7'000'000, 7'010'000}};
-         test.remove_frames(450, 1000);
-         for (FrameRecord& frame : test.frames) {
-           if (frame.display_us > 7'300'000 && frame.display_us < 8'000'000) {
-             frame.display_us += second_us;
-             *frame.decoded_us += second_us;
-           }
-         }
-       }},
       create_case("frames_prove_that_the_gate_has_not_awaited_the_dead_one_of_three_voters", {recovery}, 3,
                   {{"kill", "logic:3", second_us}, {"kill", "logic:2", 2'000'000, 2'010'000}}),
       create_case("a_later_outage_follows_a_gate_that_frames_disprove", {}, 3,
@@ -404,6 +392,28 @@ TEST(Rollback, violates_the_inputs_promise_and_is_reported_first_with_its_cause)
   test.handovers.back().outcome = AttemptOutcome::abandoned;
   EXPECT_THAT(format_verdict_text(test.evaluate().violations),
               testing::HasSubstr("were rolled back: 1 sessions ended, and 0 of them resumed"));
+}
+
+TEST(LogicOutage, does_not_end_with_frames_that_a_stall_has_delayed) {
+  TestHistory test;
+  test.scenario.logic_voters = 3;
+  test.faults = {{"kill", "logic:3", second_us}, {"kill", "logic:2", 7'000'000, 7'010'000}};
+  test.remove_frames(450, 1000);
+  for (FrameRecord& frame : test.frames) {
+    if (frame.display_us > 7'300'000 && frame.display_us < 8'000'000) {
+      frame.display_us += second_us;
+      *frame.decoded_us += second_us;
+    }
+  }
+  EXPECT_EQ(test.evaluate().violations.get_entry(recovery).count, 0);
+}
+
+TEST(LogicOutage, known_issue_excuses_no_gap_after_frames_have_resumed) {
+  TestHistory test;
+  test.remove_frames(720, 890);
+  ASSERT_EQ(test.evaluate().violations.get_entry(recovery).count, 1);
+  test.faults = {{"pause", "logic:all", 10'000'000, 10'010'000}};
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(test.evaluate().violations.get_entry(recovery).count, 1));
 }
 
 TEST(InputViolations, tell_a_late_input_from_a_lost_one_and_list_the_lost_one_first) {

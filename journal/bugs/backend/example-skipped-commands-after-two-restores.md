@@ -17,6 +17,8 @@ name go first. The writer now starts over at the first name after a gap or a new
 
 A new name per writer would be simpler, but a world has only 4,096, and `raids.py` creates a writer per command.
 
+The fix's tester found that a writer of 0.6.0 on the same database applied the commands of the new names again. The column of the payloads is therefore renamed, which stops it with an error.
+
 **Limit.** A pending command in a backup of the database may have been applied afterwards or not. If an undone history of the database has used its number, and the world
 can no longer compare the two or has been restored too, either guess can be wrong. The writer takes it as applied. If the comparison has expired, it logs that and the tick stays NULL.
 
