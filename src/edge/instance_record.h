@@ -54,8 +54,6 @@ struct InstanceRecord {
   std::atomic<std::uint8_t> loss_percent = 0;  ///< See StreamUpdate.
   /// Its client still sends updates, but has decoded no new frame for a while.
   std::atomic<bool> is_stalled = false;
-  /// When its client last confirmed a new frame.
-  std::atomic<TimePoint> confirmation_time = distant_past;
   /// Its client has sent nothing for LeaseDurations::reserved.
   std::atomic<bool> is_silent = false;
   /// Set before the instance ends, if its client has closed the session.

@@ -361,11 +361,6 @@ double InstanceTable::compute_shared_loss_share() const {
   return (upper_quartile >= heavy_loss_percent ? upper_quartile : percentages[(percentages.size() - 1) / 2]) / 100.0;
 }
 
-bool InstanceTable::has_confirmation_after(TimePoint time) const {
-  return std::ranges::any_of(entries_,
-                             [&](const auto& entry) { return entry.second.record->confirmation_time.load() > time; });
-}
-
 InstanceCounts InstanceTable::count_by_role() const {
   InstanceCounts counts;
   for (const auto& [key, entry] : entries_) {

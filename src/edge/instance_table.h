@@ -85,8 +85,6 @@ class InstanceTable {
   /// Returns the loss that most displayed instances reach, or a heavy one of over a quarter. It is 0 if the instances
   /// are too few to imply a shared cause.
   [[nodiscard]] double compute_shared_loss_share() const;
-  /// True if some client has confirmed a new frame after time.
-  [[nodiscard]] bool has_confirmation_after(TimePoint time) const;
 
  private:
   using Key = std::pair<SessionId, StreamEpoch>;

@@ -104,9 +104,6 @@ bool RenderInstance::handle_update(TimePoint now, const StreamUpdate& update) {
   if (update.role != record_->role && (update.role >= StreamRole::displayed || !record_->is_displayed())) {
     record_->role = update.role;
   }
-  if (update.feedback.decoded_tick > decoded_tick_) {
-    record_->confirmation_time.store(now, std::memory_order_relaxed);
-  }
   if (update.feedback.decoded_tick > decoded_tick_ || decode_time_ == never) {
     decoded_tick_ = update.feedback.decoded_tick;
     decode_time_ = now;

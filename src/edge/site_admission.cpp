@@ -11,8 +11,6 @@ constexpr Duration refusal_retry_delay = 2s;
 constexpr Duration session_admission_interval = 50ms;
 /// After a feed lag, all instances resume at once.
 constexpr Duration feed_settling_time = 1s;
-/// See LoadSample::has_delivery_stopped.
-constexpr Duration confirmation_timeout = Duration(1s) / lowest_frame_rate + edge_maintenance_interval;
 /// See LoadSample::has_arrival_burst.
 constexpr double arrival_burst_share = 0.05;
 constexpr Duration arrival_time_constant = 500ms;
@@ -288,7 +286,6 @@ void SiteAdmission::regulate_load(TimePoint now, LoadSample sample) {
     estimator_.set_renderer_count_max(site_.renderer_pool->get_renderer_count_max());
   }
   const bool was_link_limited = egress_.get_controller().is_limited();
-  sample.has_delivery_stopped = !table.has_confirmation_after(now - confirmation_timeout);
   egress_.record_sample(now, sample, table.compute_shared_loss_share(), limited_instance_count_ > 0);
   // Frame rates follow a probe of the link without delay.
   if (was_link_limited && !egress_.get_controller().is_holding() &&

@@ -109,8 +109,6 @@ struct LoadSample {
   Duration network_stall_time{};  ///< See FreezeQuorum.
   /// Many instances are new. Their allocations and first frames inflate the cost per frame.
   bool has_arrival_burst = false;
-  /// No client has confirmed a frame for longer than the lowest frame rate explains.
-  bool has_delivery_stopped = false;
   bool is_full = false;  ///< The edge has no room for a join.
   /// Each worker's part of work.
   std::vector<WorkTotals> worker_work;

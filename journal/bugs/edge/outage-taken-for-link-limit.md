@@ -7,10 +7,10 @@
 **Cause.** An unresolved neighbor's queue stands in the socket, and the kernel silently drops its oldest datagrams. The edge took all that it sent for delivered, and so measured a limit of one to three times its
 load, which that load cannot disprove. The outages counted as one limit that had lasted 37 s, so it held for as long.
 
-**Fix.** A standing queue measures nothing while no client has confirmed a frame for 300 ms, and the estimate returns to its state before that saturation.
+**A fix that was undone.** A standing queue measured nothing while no client has confirmed a frame for 300 ms, and the estimate returned to its state before that saturation. Its tester showed that a link with 10 to 20% of the needed
+rate confirms no frame either: with 20 waiting joins, the edge admitted 1,178 further instances in 23 s. Counting the clients' reports of delays and sizes as confirmations still left 178, behind a queue of 200 ms.
+An overload is worse than a low capacity. A fix needs an echo of any datagram, which updates do not have.
 
 **Wrong guess.** That the outage measures a rate of 0, and the queue's end a high one. A trace showed otherwise. The rule built on it, that a fourfold rate starts a new limit, also made a policed path flood.
 
-**Test.** `EgressBudget.repeated_outages_behind_a_standing_queue_leave_no_limit`. In one real run at 17% stolen time, the capacity was 888 or more from 10 s after the last outage.
-
-**Open.** Repeated outages of under 300 ms still count as one limit. Joins and recoveries that find no room probe it within 1 s.
+**Test.** `EgressBudget.known_issue_repeated_outages_behind_a_standing_queue_leave_no_limit`.

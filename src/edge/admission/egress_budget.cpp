@@ -125,18 +125,9 @@ void EgressBudget::record_sample(TimePoint now, LoadSample& sample, double share
   // Frame rates follow the estimate with a delay, and a probe that runs ahead of them would end without a result.
   const bool is_probe_ahead = is_overloaded && controller_.get_bytes_per_s() >
                                                    2 * static_cast<double>(offered_size) / to_seconds(sample.interval);
-  // The queue of an unresolved neighbor stands too, but drops all that seems to leave it. An outage measures no rate,
-  // and neither did its first samples, whose confirmations were still in flight.
-  if (delivery.has_standing_queue && sample.has_delivery_stopped) {
-    controller_ = unsaturated_controller_;
-    delivery.has_standing_queue = false;
-  }
   const bool was_limited = controller_.is_limited();
   controller_.record_sample(
       delivery, is_probe_ahead ? CongestionController::idle_hold_time_max : get_hold_time_max(now, is_overloaded));
-  if (controller_.get_time_since_saturation() >= CongestionController::hold_time_min) {
-    unsaturated_controller_ = controller_;
-  }
   if (controller_.get_time_since_saturation() == Duration{}) {
     needs_pacing_ =
         !delivery.has_standing_queue && (is_loss_heavy || has_tail_losses_ || (needs_pacing_ && was_limited));

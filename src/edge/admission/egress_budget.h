@@ -31,10 +31,9 @@ class EgressBudget {
   [[nodiscard]] Duration get_hold_time_max(TimePoint now, bool is_overloaded) const;
 
   CongestionController controller_;
-  CongestionController unsaturated_controller_;  ///< controller_ before the latest series of saturations.
-  TimePoint backlog_time_ = distant_past;        ///< Of the latest sample in which the socket showed a full link.
-  TimePoint drop_time_ = distant_past;           ///< Of the latest sample with losses that many sessions share.
-  bool needs_pacing_ = false;                    ///< Only the clients' feedback has shown the latest saturation.
+  TimePoint backlog_time_ = distant_past;  ///< Of the latest sample in which the socket showed a full link.
+  TimePoint drop_time_ = distant_past;     ///< Of the latest sample with losses that many sessions share.
+  bool needs_pacing_ = false;              ///< Only the clients' feedback has shown the latest saturation.
   /// The delivery rate of the latest sample without a stall.
   double stall_free_bytes_per_s_ = std::numeric_limits<double>::infinity();
   /// Whether the latest sample and the one before it have lost or delayed frames on the link.
