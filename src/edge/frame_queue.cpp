@@ -144,6 +144,10 @@ std::span<const DueFrame> FrameQueue::collect_due_frames(TimePoint now, Tick sta
                                  ? previous_deferral_start_time_
                                  : std::max(now + tolerated_time, stall_time_ + stall_recovery_time);
       previous_deferral_start_time_ = deferral_start_time_;
+    } else if (now < deferral_start_time_) {
+      // A further stall renews the backlog. The bound lets an overload with recurring stalls defer sessions too.
+      deferral_start_time_ =
+          std::max(deferral_start_time_, std::min(stall_time_, previous_deferral_start_time_) + stall_recovery_time);
     }
     prioritize_frames(now);
   } else {

@@ -16,12 +16,24 @@ constexpr double arrival_burst_share = 0.05;
 constexpr Duration arrival_time_constant = 500ms;
 /// An effect that all players see doubles all their frames at once, so arrivals get only this share of the link.
 constexpr double link_arrival_share = 0.5;
+/// Frame sizes vary by half between samples, so these ratios to a link's rate cover a load from link_arrival_share
+/// to 1.
+constexpr double near_link_utilization_min = 0.5 * link_arrival_share;
+constexpr double near_link_utilization_max = 1.5;
 
 /// Adds amount to credit, then takes its integer part and returns that, up to count_max.
 std::size_t take_due_count(double& credit, double amount, std::size_t count_max) {
   double count = 0;
   credit = std::modf(credit + amount, &count);
   return static_cast<std::size_t>(std::min(count, static_cast<double>(count_max)));
+}
+
+/// True if the traffic of sample is near the measured rate of a recent link limit, even if that has expired.
+bool is_near_recent_limit(const EgressBudget& egress, const LoadSample& sample) {
+  const double utilization = static_cast<double>(sample.work.sent_byte_count) / to_seconds(sample.interval) /
+                             egress.get_controller().get_measured_bytes_per_s();
+  return egress.has_recent_limit() && utilization > near_link_utilization_min &&
+         utilization < near_link_utilization_max;
 }
 
 }  // namespace
@@ -265,6 +277,13 @@ void SiteAdmission::update_capacity(TimePoint now, LoadSample& sample) {
     estimate.placeable_instance_count_max = placeable_count;
     estimate.is_saturated |= controller_.get_edge_margin().is_overloaded();
     reserve_link_slack(estimate);
+    // Sessions that return at once would overshoot a limit that still exists before its queue confirms it.
+    if (is_near_recent_limit(egress_, sample)) {
+      const std::size_t count_max =
+          site_.table.get_size() + (sample.has_arrival_burst ? 0 : policy_.get_view_count_max());
+      estimate.optional_instance_count_max =
+          std::min(estimate.optional_instance_count_max, static_cast<double>(count_max));
+    }
     return estimate;
   };
   const CapacityEstimate capacity = estimate_capacity(false);

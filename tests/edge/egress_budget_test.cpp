@@ -72,6 +72,27 @@ TEST(EgressBudget, known_issue_repeated_outages_behind_a_standing_queue_leave_no
   EXPECT_KNOWN_FAILURE(EXPECT_EQ(limited_count, 0));
 }
 
+TEST(EgressBudget, a_queue_of_over_a_poll_interval_confirms_an_expired_limit) {
+  EgressBudget budget;
+  TimePoint now{100s};
+  const auto record_samples = [&](std::uint64_t queued_byte_count, Duration link_wait_time, Duration duration) {
+    for (const TimePoint end_time = now + duration; now < end_time; now += sample_interval) {
+      LoadSample sample{
+          .interval = sample_interval, .work = clean_work, .previous_queued_byte_count = queued_byte_count};
+      sample.host.queued_byte_count = queued_byte_count;
+      sample.work.link_wait_time = link_wait_time;
+      sample.worker_work = {sample.work};
+      budget.record_sample(now, sample, 0, false);
+    }
+    return budget.get_controller().is_limited();
+  };
+  // The queues of 6,000 and 10,000 bytes take 3 and 5 ms.
+  EXPECT_FALSE(record_samples(10'000, 0ms, 1s)) << "no limit is known";
+  ASSERT_TRUE(record_samples(20'000, sample_interval, 300ms));
+  EXPECT_FALSE(record_samples(6'000, 0ms, 10s));
+  EXPECT_TRUE(record_samples(10'000, 0ms, sample_interval));
+}
+
 TEST(EgressBudget, infers_it_from_the_feedback_if_the_kernel_reports_no_drop) {
   EXPECT_NEAR(estimate_bytes_per_s(create_lossy_sample(20, 0), 0.5), 1e6, 1);
 }

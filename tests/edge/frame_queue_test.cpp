@@ -69,6 +69,20 @@ TEST_F(FrameOrder, follows_the_deadlines_after_a_stall_of_a_few_milliseconds) {
   EXPECT_THAT(poll_for(200ms), ElementsAre(3, 2, 1, 0));
 }
 
+/// Renders a frame of each instance before each stall, so that none starves.
+TEST_F(FrameOrder, follows_the_deadlines_after_a_further_stall_but_not_while_stalls_keep_recurring) {
+  const auto poll_after_stall = [&] {
+    for (std::size_t index = 0; index < instance_count; ++index) {
+      queue.finish_frame(now, index, create_frame(index), true);
+    }
+    now += poll_interval + 5ms;
+    return poll_for(200ms);
+  };
+  EXPECT_THAT(poll_after_stall(), ElementsAre(3, 2, 1, 0));
+  EXPECT_THAT(poll_after_stall(), ElementsAre(3, 2, 1, 0));
+  EXPECT_EQ(poll_after_stall().back(), 3U);
+}
+
 TEST_F(FrameOrder, starts_with_starved_instances_and_handovers_and_ends_with_lowered_rates) {
   poll_for(200ms);
   std::array frames{create_frame(0), create_frame(1), create_frame(2)};

@@ -85,12 +85,12 @@ void EgressBudget::record_sample(TimePoint now, LoadSample& sample, double share
     delivery.delivered_size = std::max(delivery.delivered_size, static_cast<double>(work.lossy_received_byte_count));
   }
   const double delivered_bytes_per_s = delivery.delivered_size / to_seconds(sample.interval);
-  // A queue that outlasts the sample confirms a known limit before any frame is late. An unresolved neighbor's queue
-  // stands at any rate.
+  // A queue that outlasts the sample and exceeds the bytes of one poll confirms a known limit before the workers wait.
+  // An unresolved neighbor's queue stands at any rate.
   delivery.has_standing_queue |=
       delivered_bytes_per_s > link_utilization_max * controller_.get_measured_bytes_per_s() &&
       static_cast<double>(std::min(sample.previous_queued_byte_count, host.queued_byte_count)) >
-          delivered_bytes_per_s * to_seconds(2 * default_edge_poll_interval);
+          delivered_bytes_per_s * to_seconds(default_edge_poll_interval);
   const auto has_lost = [&](double ratio) {
     return delivery.delivered_size < (1 - ratio) * static_cast<double>(offered_size);
   };
