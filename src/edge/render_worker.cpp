@@ -151,6 +151,7 @@ std::size_t RenderWorker::run_due_frames(TimePoint now, std::span<const DueFrame
   }
   pacing_time_ = batch.size() < frames.size() ? now : pacing_time_;
   prefetch_instances(batch);
+  context_.encoding_pacer.record_waiting_frames(now, completions_.size());
   for (std::size_t position = 0; position < batch.size(); ++position) {
     if (frames[position].urgency != FrameUrgency::starved &&
         !(context_.encoding_pacer.has_room(now, completions_.size()) && check_send_queue(now, limits))) {

@@ -18,6 +18,11 @@ class EncodingPacer {
     return busy_end_time_ < now + 2 * poll_interval_ &&
            (static_cast<std::int64_t>(waiting_count) - 1) * mean_encoding_time_ < poll_interval_;
   }
+  /// The worker is busy until it has encoded waiting_count completed frames. A renderer's latency would otherwise leave
+  /// room for a burst of submissions, behind which the frames of the oldest sessions wait.
+  void record_waiting_frames(TimePoint now, std::size_t waiting_count) {
+    busy_end_time_ = std::max(busy_end_time_, now + static_cast<std::int64_t>(waiting_count) * mean_encoding_time_);
+  }
   void record_submission(TimePoint now) { busy_end_time_ = std::max(busy_end_time_, now) + mean_encoding_time_; }
   void record_encoding(Duration encoding_time) {
     // The bound keeps a stall of the thread out of the mean.
@@ -27,7 +32,7 @@ class EncodingPacer {
  private:
   Duration poll_interval_;
   Duration mean_encoding_time_{};
-  /// When the worker would finish the submitted frames if they were complete at once.
+  /// When the worker would finish the submitted frames if those in flight were complete at once.
   TimePoint busy_end_time_ = distant_past;
 };
 
