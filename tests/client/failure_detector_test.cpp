@@ -102,6 +102,44 @@ TEST_F(FailureDetectorTest, a_logic_restart_excuses_a_feed_that_has_not_resumed_
   EXPECT_EQ(run_with_stalled_feed(), 1400ms);
 }
 
+class ResumingServers : public FailureDetectorTest {
+ protected:
+  /// Restarts the logic tier, after which the source gets no feed. Other servers get theirs after resumption_delays,
+  /// and reply every millisecond. Returns the time until the source has failed.
+  std::optional<Duration> measure_failure_delay(const std::vector<Duration>& resumption_delays) {
+    source.clock_epoch = 1;
+    EXPECT_EQ(assess_health(), SourceHealth::healthy);
+    source.clock_epoch = 2;
+    return run_until_failure(5s, [&, restart_time = now] {
+      deliver_status();
+      record_current_witness();
+      for (std::size_t index = 0; index < resumption_delays.size(); ++index) {
+        detector.record_feed_status(now, std::to_string(index), now - restart_time > resumption_delays[index]);
+      }
+    });
+  }
+};
+
+TEST_F(ResumingServers, do_not_extend_the_timeout_within_400_ms_of_the_restart) {
+  EXPECT_EQ(measure_failure_delay({100ms, 400ms}), 1400ms);
+}
+
+TEST_F(ResumingServers, do_not_extend_the_timeout_if_none_resumes) {
+  EXPECT_EQ(measure_failure_delay({1min, 1min}), 1400ms);
+}
+
+TEST_F(ResumingServers, extend_the_timeout_to_1_s_after_the_last) {
+  EXPECT_EQ(measure_failure_delay({300ms, 900ms}), 1900ms);
+}
+
+TEST_F(ResumingServers, extend_the_timeout_to_1400_ms_after_the_latest_while_another_has_no_feed) {
+  EXPECT_EQ(measure_failure_delay({600ms, 1min}), 2s);
+}
+
+TEST_F(ResumingServers, extend_the_timeout_to_at_most_2500_ms) {
+  EXPECT_EQ(measure_failure_delay({800ms, 1600ms, 2400ms, 3200ms}), 2500ms);
+}
+
 TEST_F(FailureDetectorTest, a_logic_restart_does_not_excuse_a_feed_that_had_already_failed) {
   source.clock_epoch = 1;
   ASSERT_NE(run_with_stalled_feed(), std::nullopt);

@@ -104,6 +104,10 @@ void AttemptStateMachine::record_probe_result(TimePoint now, const Candidate& se
     // The source's own server shows that the link works, but its state is not that of another feed.
     detector_.record_witness(now, server.site.id != source_->get_site().id ? status.state_tick : Tick{},
                              context_.timeline.get_current_tick(now), round_trip, is_queue_free || is_trial_due);
+    if (server.site.id != source_->get_site().id) {
+      // HistoryFilter also reports feed_lagging for a server that still has the previous clock epoch.
+      detector_.record_feed_status(now, server.site.id, status.unavailability != AttemptReason::feed_lagging);
+    }
   }
   context_.add_clock_reading(now, status.clock, server.round_trip);
   context_.timeline.record_state_tick(status.clock, status.state_tick);

@@ -14,6 +14,9 @@ constexpr Duration shared_lag_duration = 2500ms;
 /// Edges resume at different times after a restart of the logic tier. This is the limit of 2 s, less one recovery and
 /// the probe interval after which the client learns of the restart.
 constexpr Duration restart_tolerance = 1400ms;
+/// Bounds what the late resumptions of other servers add to restart_tolerance. The sum leaves as much again for the
+/// election and a recovery within the limit of 5 s.
+constexpr Duration restart_extension_max = 1100ms;
 /// After a restart, logic nodes replay their logs and drain the inputs of the outage for up to this long. Any of them
 /// may stop its feeds meanwhile.
 constexpr Duration backlog_duration_max = 8s;
@@ -39,6 +42,16 @@ void FailureDetector::record_witness(TimePoint now, Tick state_tick, Tick curren
   if (is_source_behind_ && state_tick != 0 && 2 * get_age(state_tick) >= get_age(source_state_tick_)) {
     shared_lag_end_time_ = now + shared_lag_duration;
     lagging_witness_time_ = now;
+  }
+}
+
+void FailureDetector::record_feed_status(TimePoint now, const std::string& site_id, bool has_feed) {
+  if (now >= restart_end_time_ + restart_extension_max) {
+    missing_feed_times_.clear();
+  } else if (!has_feed) {
+    missing_feed_times_[site_id] = now;
+  } else if (const auto entry = missing_feed_times_.extract(site_id)) {
+    resumption_time_ = std::max(resumption_time_, entry.mapped());
   }
 }
 
@@ -133,7 +146,12 @@ TimePoint FailureDetector::get_lag_tolerance_end_time(TimePoint now) const {
   const TimePoint restart_end_time = lagging_witness_time_
                                          ? std::min(restart_end_time_, *lagging_witness_time_ + restart_tolerance)
                                          : restart_end_time_;
-  return std::max(restart_end_time, std::min(stop_end_time, rendering_time_ + shared_lag_gap_max));
+  // While further servers have no feed, the latest resumption counts like the restart itself.
+  const Duration resumption_timeout = missing_feed_times_.empty() ? reconnect_spread_max : restart_tolerance;
+  const TimePoint resumption_end_time =
+      std::min(resumption_time_ + resumption_timeout, restart_end_time_ + restart_extension_max);
+  return std::max(
+      {restart_end_time, resumption_end_time, std::min(stop_end_time, rendering_time_ + shared_lag_gap_max)});
 }
 
 }  // namespace twinrender

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <optional>
+#include <string>
 
 #include "client/attempts/silence_detector.h"
 
@@ -16,6 +18,9 @@ class FailureDetector {
   /// Only a witness with is_queue_free, which rules out a queue on the radio, shows that the source is starved.
   void record_witness(TimePoint now, Tick state_tick, Tick current_tick, Duration round_trip = {},
                       bool is_queue_free = false);
+  /// Records whether another server has a feed. While servers resume one after another after a restart of the logic
+  /// tier, the source may be the next.
+  void record_feed_status(TimePoint now, const std::string& site_id, bool has_feed);
   /// The source is starved again only after new rounds of probes.
   void discard_starvation_evidence();
   /// current_tick is the tick that the leader was sealing when the source sent source.state_tick, so a slow path does
@@ -66,6 +71,9 @@ class FailureDetector {
   TimePoint shared_lag_end_time_ = distant_past;
   std::optional<TimePoint> lagging_witness_time_;  ///< The latest, during the current lag of the source.
   TimePoint restart_end_time_ = distant_past;
+  /// When each server last replied without a feed, during the source's wait for a restarted logic tier.
+  std::map<std::string, TimePoint> missing_feed_times_;
+  TimePoint resumption_time_ = distant_past;  ///< Another server's feed has resumed after this time.
   TimePoint backlog_end_time_ = distant_past;
 };
 
