@@ -1,4 +1,10 @@
+import { rangeCorrection } from "./range_correction.js";
 import type { Frame } from "./types.js";
+
+/** A fill with this translucent gray applies rangeCorrection, at a lower cost than a filter. */
+const correctionAlpha = 1 - rangeCorrection.gain;
+const correctionLevel = Math.round(rangeCorrection.offset / correctionAlpha);
+const correctionColor = `rgb(${correctionLevel} ${correctionLevel} ${correctionLevel} / ${correctionAlpha})`;
 
 /**
  * The implementation of FrameView without a GPU, where WebGL is missing or halves the refresh rate. It approximates a
@@ -8,17 +14,21 @@ export class CanvasPainter {
   #image: VideoFrame | null = null;
   #viewCount = 1;
   #filter = "none";
+  #isRangeExpanded = false;
 
   constructor(readonly context: CanvasRenderingContext2D) {}
 
-  setFrame({ image, lumaGain, lumaOffset, eyeViews }: Frame): void {
+  setFrame({ image, isRangeExpanded, lumaGain, lumaOffset, eyeViews }: Frame): void {
     this.#image?.close();
     this.#image = image;
     this.#viewCount = eyeViews?.length ?? 1;
+    this.#isRangeExpanded = isRangeExpanded;
+    // A blend's filter includes the range correction.
+    const range = isRangeExpanded ? rangeCorrection : { gain: 1, offset: 0 };
+    const [gain, offset] = [lumaGain * range.gain, lumaGain * range.offset + lumaOffset];
     // The two filters map a value from 0 to 1 to contrast * (brightness * value - 0.5) + 0.5.
-    const contrast = 1 - (2 * lumaOffset) / 255;
-    this.#filter =
-      lumaGain === 1 && lumaOffset === 0 ? "none" : `brightness(${lumaGain / contrast}) contrast(${contrast})`;
+    const contrast = 1 - (2 * offset) / 255;
+    this.#filter = lumaGain === 1 && lumaOffset === 0 ? "none" : `brightness(${gain / contrast}) contrast(${contrast})`;
   }
 
   draw(matrix: readonly number[]): void {
@@ -35,6 +45,10 @@ export class CanvasPainter {
     context.setTransform(new DOMMatrix().scale(width, height).multiply(linearizeAtCenter(matrix).inverse()));
     const { displayWidth, displayHeight } = this.#image;
     context.drawImage(this.#image, 0, 0, displayWidth, displayHeight / this.#viewCount, 0, 0, 1, 1);
+    if (this.#isRangeExpanded && this.#filter === "none") {
+      context.fillStyle = correctionColor;
+      context.fillRect(0, 0, 1, 1);
+    }
     context.restore();
   }
 }

@@ -188,13 +188,18 @@ export class Client {
       return null;
     }
     if (typeof frame.image === "number") {
-      return { ...frame, image: this.#decoders.takeImage(frame.image) };
+      return {
+        ...frame,
+        image: this.#decoders.takeImage(frame.image),
+        isRangeExpanded: this.#decoders.isRangeExpanded,
+      };
     }
     const { width: codedWidth, height: codedHeight, has_alpha: hasAlpha } = this.#format;
     const format = hasAlpha ? "I420A" : "I420";
     return {
       ...frame,
       image: new VideoFrame(frame.image, { format, codedWidth, codedHeight, colorSpace, timestamp: 0 }),
+      isRangeExpanded: false,
     };
   }
 

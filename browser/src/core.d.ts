@@ -33,7 +33,7 @@ export interface Core {
   setEyes(left: Required<Eye>, right: Required<Eye>): void;
   setDecoderCountMax(count: number): void;
   /** The image is a surface or pixels. */
-  getFrame(displayTimeMs: number): (Omit<Frame, "image"> & { image: number | Uint8Array }) | null;
+  getFrame(displayTimeMs: number): (Omit<Frame, "image" | "isRangeExpanded"> & { image: number | Uint8Array }) | null;
   enableReprojection(projection: number): void;
   getReprojection(displayTimeMs: number, viewIndex: number): Reprojection | null;
   pollEvent(): (Omit<ClientEvent, "type"> & { type: number }) | null;

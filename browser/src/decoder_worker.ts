@@ -1,6 +1,6 @@
 // Runs the VideoDecoders. WebCodecs starts each decode from its owner's event loop once the previous one has ended, so
 // on a busy page's own thread it would decode only one frame per refresh.
-import { detectRangeExpansion, RangeCorrection } from "./range_correction.js";
+import { detectRangeExpansion } from "./range_correction.js";
 import { h264Config } from "./video_config.js";
 
 export type DecoderRequest = { decoderId: number } & (
@@ -9,11 +9,11 @@ export type DecoderRequest = { decoderId: number } & (
 
 export type DecoderReply =
   | { type: "started" }
-  | { type: "image"; decoderId: number; image: VideoFrame }
+  | { type: "image"; decoderId: number; image: VideoFrame; isRangeExpanded: boolean }
   | { type: "failure"; decoderId: number };
 
 const decoders = new Map<number, VideoDecoder>();
-let correction: RangeCorrection | null = null;
+let isRangeExpanded = false;
 
 function sendReply(reply: DecoderReply): void {
   postMessage(reply, { transfer: reply.type === "image" ? [reply.image] : [] });
@@ -23,7 +23,7 @@ function handleRequest(request: DecoderRequest): void {
   const { decoderId } = request;
   if (request.type === "create") {
     const decoder = new VideoDecoder({
-      output: (image) => sendReply({ type: "image", decoderId, image: correction?.correctImage(image) ?? image }),
+      output: (image) => sendReply({ type: "image", decoderId, image, isRangeExpanded }),
       error: () => sendReply({ type: "failure", decoderId }),
     });
     decoders.set(decoderId, decoder);
@@ -48,7 +48,7 @@ onmessage = ({ data: request }: MessageEvent<DecoderRequest>) => {
 };
 // The probe ends long before the first frame. A decoder that refuses it gets no correction.
 detectRangeExpansion(h264Config).then(
-  (isExpanded) => (correction = isExpanded ? new RangeCorrection() : null),
+  (isExpanded) => (isRangeExpanded = isExpanded),
   () => undefined,
 );
 sendReply({ type: "started" });

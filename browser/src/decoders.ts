@@ -18,6 +18,8 @@ export function startDecoderWorker(): Promise<Worker> {
 
 /** The core's H.264 decoders, in a worker. A surface is the key of a VideoFrame. */
 export class Decoders {
+  /** Of the latest image. It is the same for all decoders. */
+  isRangeExpanded = false;
   /** By decoder. Timestamps count from it, since a tick may exceed a number's precision. */
   readonly #firstTicks = new Map<number, bigint>();
   readonly #images = new Map<number, VideoFrame>();
@@ -77,6 +79,7 @@ export class Decoders {
 
   #handleReply(reply: DecoderReply): void {
     if (reply.type === "image") {
+      this.isRangeExpanded = reply.isRangeExpanded;
       this.#reportImage(reply.decoderId, reply.image);
     } else if (reply.type === "failure") {
       this.core.reportDecoderFailure(reply.decoderId);

@@ -2,7 +2,9 @@
 // full range. See journal/bugs/client/browser-colors.md.
 
 const probeLevel = 40;
-const [limitedMin, limitedSpan] = [16, 219];
+
+/** Maps a color's level in an expanded picture back, to gain * level + offset. The browser has clipped the rest. */
+export const rangeCorrection = { gain: 219 / 255, offset: 16 } as const;
 
 /** Returns a gray IDR picture of 64x64 px in the streams' color space. One PCM macroblock predicts the others. */
 export function createProbePicture(level = probeLevel): Uint8Array {
@@ -15,13 +17,13 @@ export function createProbePicture(level = probeLevel): Uint8Array {
   ]);
 }
 
-function drawImage(image: VideoFrame, canvas: OffscreenCanvas): OffscreenCanvasRenderingContext2D {
-  const context = canvas.getContext("2d", { alpha: false });
+function readLevel(image: VideoFrame): number {
+  const context = new OffscreenCanvas(1, 1).getContext("2d", { alpha: false });
   if (context === null) {
     throw new TypeError('the canvas has no "2d" context');
   }
   context.drawImage(image, 0, 0);
-  return context;
+  return context.getImageData(0, 0, 1, 1).data[0] ?? 0;
 }
 
 /** Decodes a gray picture, and returns whether the browser has expanded its range. Rejects if it cannot decode it. */
@@ -32,38 +34,15 @@ export async function detectRangeExpansion(config: VideoDecoderConfig): Promise<
     decoder.configure(config);
     decoder.decode(new EncodedVideoChunk({ type: "key", timestamp: 0, data: createProbePicture() }));
     await decoder.flush();
-    const expandedLevel = ((probeLevel - limitedMin) * 255) / limitedSpan;
+    const expandedLevel = (probeLevel - rangeCorrection.offset) / rangeCorrection.gain;
     return images.some((image) => {
-      const [level = 0] = drawImage(image, new OffscreenCanvas(1, 1)).getImageData(0, 0, 1, 1).data;
+      const level = readLevel(image);
       return Math.abs(level - expandedLevel) < Math.abs(level - probeLevel);
     });
   } finally {
     images.forEach((image) => image.close());
     if (decoder.state !== "closed") {
       decoder.close();
-    }
-  }
-}
-
-/** Maps each color back to the range from 16 to 235, beyond which the browser has clipped it. */
-export class RangeCorrection {
-  #canvas = new OffscreenCanvas(1, 1);
-
-  /** Closes image. */
-  correctImage(image: VideoFrame): VideoFrame {
-    const { displayWidth: width, displayHeight: height, timestamp } = image;
-    try {
-      if (this.#canvas.width !== width || this.#canvas.height !== height) {
-        this.#canvas = new OffscreenCanvas(width, height);
-      }
-      const context = drawImage(image, this.#canvas);
-      const alpha = 1 - limitedSpan / 255;
-      const level = Math.round(limitedMin / alpha);
-      context.fillStyle = `rgb(${level} ${level} ${level} / ${alpha})`;
-      context.fillRect(0, 0, width, height);
-      return new VideoFrame(this.#canvas, { timestamp, alpha: "discard" });
-    } finally {
-      image.close();
     }
   }
 }

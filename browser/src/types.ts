@@ -62,6 +62,8 @@ export interface EyeView {
 export interface Frame {
   /** The application must close it, since a decoder has only a few. In stereo, the left eye is above the right one. */
   image: VideoFrame;
+  /** True for H.264 in Firefox. Before the blend, map each of red, green and blue, C, to 16 + C * 219 / 255. */
+  isRangeExpanded: boolean;
   /** Display each luma sample Y, from 0 to 255, as lumaGain * Y + lumaOffset. They blend two edges after a handover. */
   lumaGain: number;
   lumaOffset: number;

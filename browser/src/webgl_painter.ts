@@ -1,3 +1,4 @@
+import { rangeCorrection } from "./range_correction.js";
 import type { Frame } from "./types.js";
 import { WebGlState } from "./webgl_state.js";
 
@@ -15,6 +16,7 @@ const fragmentShader = `#version 300 es
 precision highp float;
 uniform sampler2D image;
 uniform mat3 reprojection;
+uniform vec2 rangeGainAndOffset;
 uniform vec2 lumaGainAndOffset;
 uniform vec2 viewIndexAndCount;
 in vec2 point;
@@ -25,6 +27,7 @@ void main() {
   float border = 0.5 * viewIndexAndCount.y / float(textureSize(image, 0).y);
   float row = (viewIndexAndCount.x + clamp(viewPoint.y, border, 1.0 - border)) / viewIndexAndCount.y;
   vec4 texel = texture(image, vec2(viewPoint.x, row));
+  texel.rgb = rangeGainAndOffset.x * texel.rgb + rangeGainAndOffset.y / 255.0;
   float luma = dot(texel.rgb, vec3(0.299, 0.587, 0.114));
   color = vec4(texel.rgb + (lumaGainAndOffset.x - 1.0) * luma + lumaGainAndOffset.y / 255.0, texel.a);
 }`;
@@ -42,6 +45,7 @@ export class WebGlPainter {
   /** The gain and the offset of each view of the latest frame. */
   #lumaCorrections: [number, number][] = [[1, 0]];
   #hasAlpha = false;
+  #isRangeExpanded = false;
 
   constructor(gl: WebGL2RenderingContext) {
     this.#gl = gl;
@@ -59,6 +63,7 @@ export class WebGlPainter {
       gl.texImage2D(gl.TEXTURE_2D, 0, gl.RGBA, gl.RGBA, gl.UNSIGNED_BYTE, frame.image);
     });
     this.#hasAlpha = frame.image.format === "I420A";
+    this.#isRangeExpanded = frame.isRangeExpanded;
     frame.image.close();
     this.#lumaCorrections = [[frame.lumaGain, frame.lumaOffset]];
     if (frame.eyeViews) {
@@ -85,6 +90,8 @@ export class WebGlPainter {
       if (!this.#hasAlpha) {
         state.disableCapabilities(gl.BLEND);
       }
+      const { gain, offset } = this.#isRangeExpanded ? rangeCorrection : { gain: 1, offset: 0 };
+      gl.uniform2f(gl.getUniformLocation(program, "rangeGainAndOffset"), gain, offset);
       gl.uniform2fv(gl.getUniformLocation(program, "lumaGainAndOffset"), corrections[viewIndex] ?? [1, 0]);
       gl.uniform2f(gl.getUniformLocation(program, "viewIndexAndCount"), viewIndex, corrections.length);
       gl.uniformMatrix3fv(gl.getUniformLocation(program, "reprojection"), true, matrix);

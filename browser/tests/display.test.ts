@@ -86,26 +86,74 @@ test("decodes_the_same_gray_levels_in_chromium_and_firefox", async (context) => 
       worker.postMessage({ type: "create", decoderId: 1 } satisfies DecoderRequest);
       return worker;
     }, "/dist/src/decoders.js");
+    /** Returns the level in the decoder's image, and the one that FrameView displays. */
     const decodeLevel = (level: number) =>
       worker.evaluate(
-        async (worker, bytes) => {
+        async (worker, path, bytes) => {
+          const { FrameView } = (await import(path)) as typeof import("../src/index.js");
           const chunk = { type: "key", timestamp: 0, data: Uint8Array.from(bytes) } as const;
           worker.postMessage({ type: "decode", decoderId: 1, chunk } satisfies DecoderRequest);
           const { data } = await new Promise<MessageEvent<DecoderReply>>((resolve) => (worker.onmessage = resolve));
-          const canvas = new OffscreenCanvas(1, 1).getContext("2d");
-          if (data.type === "image") {
-            canvas?.drawImage(data.image, 0, 0);
-            data.image.close();
+          const canvas = Object.assign(document.createElement("canvas"), { width: 4, height: 4 });
+          const context = canvas.getContext("2d");
+          if (data.type !== "image" || context === null) {
+            throw new Error(`cannot draw the reply of type=${data.type}`);
           }
-          return canvas?.getImageData(0, 0, 1, 1).data[0] ?? NaN;
+          const { image, isRangeExpanded } = data;
+          const readLevel = () => context.getImageData(1, 1, 1, 1).data[0] ?? NaN;
+          context.drawImage(image, 0, 0);
+          const decoded = readLevel();
+          const view = new FrameView(canvas);
+          view.setFrame({ image, isRangeExpanded, lumaGain: 1, lumaOffset: 0 } as Frame);
+          view.draw();
+          image.close();
+          return { decoded, displayed: readLevel() };
         },
+        "/dist/src/index.js",
         [...createProbePicture(level)],
       );
     for (const level of [20, 70, 230]) {
-      await waitUntil(`level=${level} is displayed`, async () => Math.abs((await decodeLevel(level)) - level) <= 2);
+      const isDisplayed = async () => Math.abs((await decodeLevel(level)).displayed - level) <= 2;
+      await waitUntil(`level=${level} is displayed`, isDisplayed);
     }
     if (browser === firefox) {
-      assert((await decodeLevel(4)) > 10, "Firefox no longer clips: remove its row in docs/known-issues.md");
+      const { decoded, displayed } = await decodeLevel(4);
+      assert(displayed > 10, "Firefox no longer clips: remove its row in docs/known-issues.md");
+      assert.equal(decoded, 0, "the worker converts each picture, which is too slow for a handover's two streams");
+    }
+  }
+});
+
+test("corrects_an_expanded_range_before_the_blend_with_webgl_and_without", async (context) => {
+  const page = await openPage(await launchBrowser(context), await servePackage(context));
+  for (const contextType of ["webgl2", "2d"]) {
+    for (const blend of [
+      { lumaGain: 1, lumaOffset: 0 },
+      { lumaGain: 1.25, lumaOffset: -10 },
+    ]) {
+      const level = await page.evaluate(
+        async (path, contextType, blend) => {
+          const { FrameView } = (await import(path)) as typeof import("../src/index.js");
+          const canvas = Object.assign(document.createElement("canvas"), { width: 4, height: 4 });
+          canvas.getContext(contextType);
+          // The expansion of the level 40.
+          const data = Uint8Array.of(28, 28, 28, 255);
+          const image = new VideoFrame(data, { format: "RGBA", codedWidth: 1, codedHeight: 1, timestamp: 0 });
+          const view = new FrameView(canvas);
+          view.setFrame({ image, isRangeExpanded: true, ...blend } as Frame);
+          // A second refresh must not correct the frame twice.
+          view.draw();
+          view.draw();
+          const copy = new OffscreenCanvas(4, 4).getContext("2d");
+          copy?.drawImage(canvas, 0, 0);
+          return copy?.getImageData(1, 1, 1, 1).data[0] ?? NaN;
+        },
+        "/dist/src/index.js",
+        contextType,
+        blend,
+      );
+      const expectedLevel = blend.lumaGain * 40 + blend.lumaOffset;
+      assert(Math.abs(level - expectedLevel) <= 2, `${contextType} has level=${level}, not ${expectedLevel}`);
     }
   }
 });
