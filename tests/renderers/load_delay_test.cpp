@@ -208,6 +208,34 @@ TEST_F(SlowFirstFrameTest, a_recovery_leaves_a_hung_renderer_in_time_after_a_slo
   }
 }
 
+TEST_F(SlowFirstFrameTest, a_join_replaces_a_hung_renderer_of_the_only_edge_within_2_s) {
+  start_join(1);
+  next_step_times[RendererStep::frame] = 1h;
+  EXPECT_TRUE(cluster->run_until_served_by("p1", "s1", 2s));
+  EXPECT_EQ(count_admissions(), 2U);
+}
+
+TEST_F(SlowFirstFrameTest, known_issue_a_join_leaves_two_hung_renderers_within_2_s) {
+  start_join(2);
+  for (const std::uint64_t admission_count : {1U, 2U}) {
+    ASSERT_TRUE(cluster->run_until([&] { return count_admissions() == admission_count; }, 1s));
+    next_step_times[RendererStep::frame] = 1h;
+  }
+  const auto has_joined = [&] { return !cluster->get_player("p1").get_status().serving_site_id.empty(); };
+  const bool has_joined_in_time = cluster->run_until(has_joined, 1700ms);
+  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(has_joined_in_time));
+  EXPECT_TRUE(cluster->run_until(has_joined, 3s));
+}
+
+TEST_F(SlowFirstFrameTest, known_issue_a_recovery_awaits_one_of_1200_ms_within_2_s_after_a_fast_join) {
+  start_join(4);
+  ASSERT_TRUE(run_until_switch(0ms, 2s));
+  cluster->advance_time(500ms);
+  crash_serving_edge();
+  const bool has_recovered = run_until_switch(1200ms, 2s);
+  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(has_recovered));
+}
+
 TEST_F(SlowFirstFrameTest, known_issue_a_join_awaits_one_of_1750_ms_within_2_s) {
   start_join(2);
   const bool has_joined = run_until_switch(1750ms, 2s);

@@ -19,6 +19,9 @@ using namespace attempt_state;
 constexpr int late_replacement_count_max = 3;
 /// The wait for a first frame then exceeds preparation_margin.
 constexpr int slow_first_frame_count_max = 3;
+/// How long a join awaits a first frame before it asks the same server again. Two handshakes and an ordinary first
+/// frame fit into the rest of recovery_deadline.
+constexpr Duration unknown_first_frame_timeout = recovery_deadline - 400ms;
 /// A queue on the radio passes a frame of either stream now and then, but not this many of one and none of the other.
 constexpr int starvation_frame_count_min = 4;
 constexpr Duration matching_timeout = get_tick_duration(180);
@@ -499,8 +502,9 @@ const Candidate* AttemptStateMachine::find_faster_destination(TimePoint now) {
     return nullptr;
   }
   // A renderer that hangs in its first frame is left for another of its own server, if none else has been found.
-  const bool may_repeat = first_frame_duration_ && now - recovery_deadline / 2 > attempt_->warm_up_time &&
-                          search_->is_last_attempt_due(now) && !search_->is_last_attempt_due(attempt_->start_time);
+  const Duration repeat_delay = first_frame_duration_ ? recovery_deadline / 2 : unknown_first_frame_timeout;
+  const bool may_repeat = now - repeat_delay > attempt_->warm_up_time && search_->is_last_attempt_due(now) &&
+                          !search_->is_last_attempt_due(attempt_->start_time);
   return search_->find_faster_server(now,
                                      may_repeat ? std::string_view{} : std::string_view(attempt_->destination.site.id),
                                      ready_delay, attempt_->start_time, get_search_criteria(now));
