@@ -172,3 +172,23 @@ of independent noise from 6 to 13% to 3 to 9%, while that of trams among sites 3
 
 Misses: 3 to 12% of the walkers' handovers are overdue at 15 m (1 to 6% before), since the error hides a gain of 50 m or sends them to a wrong site. At 20 m, 2 to 3% of those who stand repeat,
 and at 15 m 5% of those who run in circles at 3 m/s. In the preset, 2 of 9,000 who stay did. Seed 7 is that of the tests, so it took part in the choice.
+
+## Slow riders and riders who stop
+
+That radius holds everyone below 4.5 m/s. The measured noise cannot exempt a precise receiver, since an error of 15 m and 60 s has less of it. The shape of the track can:
+over seconds a drift is a random walk, and a rider keeps a velocity. The first column is a street with sites 60 m apart and 5 m of independent noise, at 3 to 6 m/s.
+The second has a correlated error of 5 m and 5 s instead. The last counts 2,000 who stand with 15 m and 5 s. All are from seed 1.
+
+| Further evidence of travel | Overdue | With a correlated error | Repeats |
+| --- | --- | --- | --- |
+| None | 4 to 45% | 4 to 42% | 0 |
+| 75 m, within 10 m of a constant velocity | 0% | 0 to 12% | **25** |
+| 75 m, within 6 m | 0 to 1% | 3 to 31% | **3** |
+| 75 m and 14 s, within 8 m | 0% | 2 to 19% | 0 |
+| 75 m and 14 s, within 6 m (chosen) | 0 to 2% | 3 to 31% | 0 |
+
+A drift is often straight for a few seconds, hence the least duration. On seeds 3 to 6, 8 m added six repeats among 60,000 who stand or circle, and 6 m added none.
+
+Half of the riders who stop on a boundary with 15 m and 5 s repeat, since the evidence of travel lasts 30 s and the drift has a speed. Ending it once a player has stayed
+within 30 m for 10 s, 45 m for 15 s or 55 m for 20 s left 8%, 8% and 18%. It also ended it at a shuttle's reversal, and made 5.8%, 6.2% and 5.3% of their handovers overdue
+instead of 3.4% (seed 7). None is in use.

@@ -66,7 +66,43 @@ TEST(SelectionGuardsTest, riders_are_not_overdue_with_15_m_of_correlated_error) 
   }
 }
 
+/// Returns a street with sites 60 m apart, and players who follow it at speed.
+Scenario make_street_scenario(double speed, double noise_m) {
+  Scenario scenario = make_empty_scenario(noise_m, 7);
+  for (int index = 0; index < 14; ++index) {
+    add_site(scenario, {60.0 * index, 0});
+  }
+  for (int east_m = 0; east_m < 60; ++east_m) {
+    scenario.players.push_back(
+        {.waypoints = {{0, {1.0 * east_m, 0}}, {scenario.duration_s, {east_m + speed * scenario.duration_s, 0}}}});
+  }
+  return scenario;
+}
+
+TEST(SelectionGuardsTest, runners_and_cyclists_among_sites_60_m_apart_are_not_overdue_with_a_precise_receiver) {
+  for (const double speed : {3.0, 4.0, 4.4, 5.0, 6.0}) {
+    for (const double noise_m : {3, 5}) {
+      SCOPED_TRACE(fmt::format("speed={}, noise_m={}", speed, noise_m));
+      EXPECT_LE(play_scenario(make_street_scenario(speed, noise_m)).get_overdue_percent(), 5);
+    }
+  }
+}
+
 // See docs/known-issues.md.
+TEST(KnownIssue, runners_among_sites_60_m_apart_are_not_overdue_with_5_m_of_correlated_error) {
+  const Scenario scenario = add_correlation(make_street_scenario(3, 5), 5);
+  EXPECT_KNOWN_FAILURE(EXPECT_LE(play_scenario(scenario).get_overdue_percent(), 5));
+}
+
+TEST(KnownIssue, riders_who_stop_on_a_boundary_hand_over_at_most_once_in_30_s_with_15_m_of_correlated_error) {
+  Scenario scenario = add_correlation(make_empty_scenario(15, 7), 5);
+  add_site(scenario, {});
+  add_site(scenario, {300, 0});
+  // The ride passes no other cell, so both handovers of a repeat follow the arrival at the boundary.
+  scenario.players.assign(300, {.waypoints = {{0, {0, 0}}, {15, {150, 0}}, {scenario.duration_s, {150, 0}}}});
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(play_scenario(scenario).repeating_player_count, 0));
+}
+
 TEST(KnownIssue, walkers_are_not_overdue_with_15_m_of_correlated_error) {
   const Scenario scenario = add_correlation(make_movement_scenario(movement_families[0], 200, 15, 1000, 7), 5);
   EXPECT_KNOWN_FAILURE(EXPECT_LE(play_scenario(scenario).get_overdue_percent(), 5));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "client/sites/attempt_limiter.h"
@@ -20,6 +21,9 @@ class DwellTimer {
     std::erase_if(track_, [&](const PositionSample& earlier) {
       return has_jumped || !filter.is_settled() || now - earlier.time > damping_window;
     });
+    if (has_moved_steadily(sample, filter)) {
+      travel_time_ = now;
+    }
     // Each sample counts once, so the evidence ends when a rider stops.
     if (std::erase_if(track_, [&](const PositionSample& earlier) { return has_left(now, filter, earlier); }) > 0) {
       travel_time_ = now;
@@ -46,6 +50,11 @@ class DwellTimer {
   /// Along a straight line, on average.
   static constexpr double walking_speed_m_per_s = 1;
   static constexpr Duration track_interval = 2s;
+  /// A drift is a random walk, so it does not keep one velocity, to within steady_deviation_max_m, for both
+  /// steady_distance_min_m and steady_duration_min.
+  static constexpr double steady_distance_min_m = 5 * drift_m;
+  static constexpr Duration steady_duration_min = 14s;
+  static constexpr double steady_deviation_max_m = 6;
 
   static double get_radius_m(const PositionFilter& filter, Duration elapsed_time = {}) {
     return std::max(radius_deviation_count * filter.get_noise_m(),
@@ -56,9 +65,23 @@ class DwellTimer {
     return get_distance_m(filter.get_position(), earlier.position) > get_radius_m(filter, now - earlier.time);
   }
 
+  /// Recognizes a rider who is too slow to leave the radius within damping_window.
+  [[nodiscard]] bool has_moved_steadily(const PositionSample& last, const PositionFilter& filter) const {
+    const double distance_min_m = std::max(steady_distance_min_m, radius_deviation_count * filter.get_noise_m());
+    const auto first = std::find_if(track_.rbegin(), track_.rend(), [&](const PositionSample& earlier) {
+      return last.time - earlier.time >= steady_duration_min &&
+             get_distance_m(last.position, earlier.position) > distance_min_m;
+    });
+    return first != track_.rend() && std::all_of(track_.rbegin(), first, [&](const PositionSample& sample) {
+             const double fraction = to_seconds(sample.time - first->time) / to_seconds(last.time - first->time);
+             const PlanePosition expected_position = first->position + (last.position - first->position) * fraction;
+             return get_distance_m(sample.position, expected_position) < steady_deviation_max_m;
+           });
+  }
+
   PositionSample start_{distant_past};
   std::vector<PositionSample> track_;     ///< Of the last damping_window, oldest first.
-  TimePoint travel_time_ = distant_past;  ///< When the player last left the radius around a sample of track_.
+  TimePoint travel_time_ = distant_past;  ///< When track_ last gave evidence of travel.
   PlanePosition previous_position_;
 };
 
