@@ -17,6 +17,10 @@ up to 1.8 s. Undoing the attempt would have kept them there.
 **Open.** If the first attempt on a jittery radio fails, the player stays for 30 s (`TileStream.known_issue`). A retry after a silent twin freed 23 of 24 players,
 but not one whose neighbor returned during the attempt, which looks like a queue. It was undone, since a queued radio also has silent twins.
 
+**Noisy estimates of the link.** A further attempt needs a wide link in two consecutive rounds of probes, but with 40 ms of jitter most estimates were narrow. One player stayed for over 7 s,
+which `leaves_such_an_edge_within_7_s_after_a_failed_attempt` showed. A wide estimate now lasts for the next round. Over 12 seeds, 15 of 144 players still need over 2 s, so the expected failure searches those seeds.
+On a queued radio, 3 of 36 seeds repeat an attempt, against 2.
+
 **Repeated attempts.** `InterStream.tries_at_most_one_recovery_per_player_while_its_frames_overflow_the_queue_of_the_radio` held only by
 its seed: 4 of 14 seeds failed in 0.5.2, and a change of the encoding made the tested one fail. A probed server whose replies had all been
 queued by a similar time looked free of a queue, at round trips of up to 170 ms on a path of about 15 ms. After one attempt, a reply

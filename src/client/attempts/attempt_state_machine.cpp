@@ -92,11 +92,13 @@ void AttemptStateMachine::record_probe_result(TimePoint now, const Candidate& se
       detector_.get_silence().record_twin_datagram(now, round_trip);
     }
     // Jitter looks like a queue, and only an attempt tells them apart. Another one needs a link that is too wide for
-    // the frames to fill a queue.
+    // the frames to fill a queue. Jitter also makes a wide link look narrow now and then, but not the reverse, so a
+    // wide estimate lasts for the next round of probes, which confirms the starvation.
+    wide_link_time_ = context_.link.get_estimate().is_narrow ? wide_link_time_ : now;
     const bool has_recent_attempt = now - starvation_attempt_time_ < damping_window;
     const bool is_trial_due =
         search_ && search_->is_prolonged(now) &&
-        (!has_recent_attempt || (search_->is_last_attempt_due(now) && !context_.link.get_estimate().is_narrow));
+        (!has_recent_attempt || (search_->is_last_attempt_due(now) && now - wide_link_time_ < 2 * status_lifetime));
     if (has_recent_attempt) {
       witness_queues_.compare_with_source(now, server.site.id, round_trip, source_->get_round_trip(),
                                           context_.link.get_estimate().excess_delay);

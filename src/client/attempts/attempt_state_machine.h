@@ -199,6 +199,7 @@ class AttemptStateMachine {
   bool was_admitted_ = false;
   Tick first_state_tick_ = 0;                         ///< See CloseRequest.
   TimePoint starvation_attempt_time_ = distant_past;  ///< Of the last attempt to replace a starved source.
+  TimePoint wide_link_time_ = distant_past;           ///< Of the last probe reply while the link was not narrow.
   TimePoint next_join_refusal_time_ = distant_past;
   TimePoint refresh_time_ = distant_past;
   TimePoint connect_time_ = never;
