@@ -14,7 +14,6 @@ constexpr Duration remote_detach_interval = 2s;
 constexpr Duration close_retry_interval = 250ms;
 constexpr int close_repeat_count_max = 40;
 constexpr std::size_t loss_sample_count_min = 8;
-constexpr std::uint8_t heavy_loss_percent = 33;
 
 /// An unconditional store would invalidate the worker's cache line.
 template <typename Value>
@@ -344,7 +343,7 @@ std::size_t InstanceTable::limit_frame_rates(const FrameRateLimit& limit,
   return limited_count;
 }
 
-double InstanceTable::compute_shared_loss_share() const {
+double InstanceTable::compute_median_loss_share() const {
   std::vector<std::uint8_t> percentages;
   for (const auto& [key, entry] : entries_) {
     if (entry.reservation && entry.record->is_displayed()) {
@@ -354,11 +353,9 @@ double InstanceTable::compute_shared_loss_share() const {
   if (percentages.size() < loss_sample_count_min) {
     return 0;
   }
-  std::ranges::sort(percentages);
-  // Each session's frames keep their phase within the tick, so a full queue drops those of the same sessions, which
-  // may be a minority. Their loss is then heavier than a radio's.
-  const std::uint8_t upper_quartile = percentages[(percentages.size() - 1) * 3 / 4];
-  return (upper_quartile >= heavy_loss_percent ? upper_quartile : percentages[(percentages.size() - 1) / 2]) / 100.0;
+  const auto median = percentages.begin() + (std::ssize(percentages) - 1) / 2;
+  std::ranges::nth_element(percentages, median);
+  return *median / 100.0;
 }
 
 InstanceCounts InstanceTable::count_by_role() const {

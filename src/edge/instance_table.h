@@ -82,9 +82,8 @@ class InstanceTable {
   [[nodiscard]] TimePoint get_state_time() const { return state_time_; }
   [[nodiscard]] ReservationPool& get_reservation_pool() { return reservation_pool_; }
   [[nodiscard]] InstanceCounts count_by_role() const;
-  /// Returns the loss that most displayed instances reach, or a heavy one of over a quarter. It is 0 if the instances
-  /// are too few to imply a shared cause.
-  [[nodiscard]] double compute_shared_loss_share() const;
+  /// Returns the loss that most displayed instances reach, or 0 if they are too few to imply a shared cause.
+  [[nodiscard]] double compute_median_loss_share() const;
 
  private:
   using Key = std::pair<SessionId, StreamEpoch>;

@@ -305,7 +305,7 @@ void SiteAdmission::regulate_load(TimePoint now, LoadSample sample) {
     estimator_.set_renderer_count_max(site_.renderer_pool->get_renderer_count_max());
   }
   const bool was_link_limited = egress_.get_controller().is_limited();
-  egress_.record_sample(now, sample, table.compute_shared_loss_share(), limited_instance_count_ > 0);
+  egress_.record_sample(now, sample, table.compute_median_loss_share(), limited_instance_count_ > 0);
   // Frame rates follow a probe of the link without delay.
   if (was_link_limited && !egress_.get_controller().is_holding() &&
       estimator_.get_estimate(false).limit_name == "egress") {

@@ -64,14 +64,14 @@ Duration EgressBudget::get_hold_time_max(TimePoint now, bool is_overloaded) cons
   return is_overloaded ? CongestionController::demand_hold_time_max : CongestionController::idle_hold_time_max;
 }
 
-void EgressBudget::record_sample(TimePoint now, LoadSample& sample, double shared_loss_ratio, bool is_overloaded) {
+void EgressBudget::record_sample(TimePoint now, LoadSample& sample, double median_loss_ratio, bool is_overloaded) {
   HostSample& host = sample.host;
   const WorkTotals& work = sample.work;
   const bool has_backlog = is_backlogged(sample);
   const bool had_backlog = now - backlog_time_ <= sample.interval;
   backlog_time_ = has_backlog ? now : backlog_time_;
   // The losses of a minority are those of their own paths. The kernel's count is only a lower bound.
-  const bool is_loss_shared = shared_loss_ratio > failed_ratio_min;
+  const bool is_loss_shared = median_loss_ratio > failed_ratio_min;
   const std::uint64_t reported_size =
       work.lossy_sent_byte_count - std::min(work.lossy_sent_byte_count, work.lossy_received_byte_count);
   const std::uint64_t lost_size = std::max(host.overflow_byte_count, is_loss_shared ? reported_size : 0);
@@ -97,8 +97,7 @@ void EgressBudget::record_sample(TimePoint now, LoadSample& sample, double share
   const bool is_loss_heavy = has_lost(heavy_loss_ratio);
   // The feedback lags the socket, so it may report the drops of a limit that has ended.
   if (is_loss_shared && now - backlog_time_ > CongestionController::hold_time_min) {
-    // shared_loss_ratio outlasts its cause. A sample with hardly any loss has the rate of the load, and not of the
-    // link.
+    // The median outlasts its cause. A sample with hardly any loss has the rate of the load, and not of the link.
     const bool is_settling = controller_.get_time_since_saturation() < CongestionController::hold_time_min;
     const bool is_lossy = is_settling ? is_loss_heavy : has_lost(failed_ratio_min);
     delivery.losses = {.tail_loss_count = is_lossy ? static_cast<int>(work.tail_loss_count) : 0,

@@ -11,9 +11,9 @@ namespace twinrender {
 class EgressBudget {
  public:
   /// Adds the losses of a shared bottleneck to the overflow_byte_count of sample, and lowers its link_bytes_per_s to
-  /// the estimate. shared_loss_ratio is that of the sessions, and is_overloaded is true while the edge limits frame
+  /// the estimate. median_loss_ratio is that of the sessions, and is_overloaded is true while the edge limits frame
   /// rates.
-  void record_sample(TimePoint now, LoadSample& sample, double shared_loss_ratio, bool is_overloaded);
+  void record_sample(TimePoint now, LoadSample& sample, double median_loss_ratio, bool is_overloaded);
   /// Shortens the hold time for a player who has found no room on any edge.
   void request_probe(TimePoint now, AttemptKind kind);
 
