@@ -50,9 +50,7 @@ class MovedNodeTest(ProcessFixture):
         self.wait_for_service(self.start_players())
 
     def test_the_old_machine_of_a_moved_leader_does_not_stall_a_learner(self) -> None:
-        self.write_config([*VOTER_IDS, LEARNER_ID])
-        self.config_path.write_text(
-            self.config_path.read_text().replace(f"id = {LEARNER_ID}\n", f"id = {LEARNER_ID}\nvoter = false\n"))
+        self.write_config(VOTER_IDS, learner_ids=[LEARNER_ID])
         self.run_command("keys", "generate")
         for node_id in (*VOTER_IDS, LEARNER_ID):
             self.start_node(node_id, "--bootstrap")

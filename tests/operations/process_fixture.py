@@ -6,7 +6,7 @@ import random
 import re
 import shutil
 import subprocess
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from pathlib import Path
 from typing import Any
 
@@ -32,7 +32,7 @@ class ProcessFixture(ClusterFixture):
     def get_port(self, name: NodeName) -> int:
         return 12000 + name if isinstance(name, int) else 12100 + self.site_ids.index(name)
 
-    def write_config(self, logic_ids: Iterable[int]) -> None:
+    def write_config(self, logic_ids: Iterable[int], learner_ids: Collection[int] = ()) -> None:
         def format_addresses(name: NodeName) -> str:
             port = self.get_port(name)
             return f'address = "{self.host}:{port}"\nadmin_address = "{self.host}:{port + ADMIN_PORT_OFFSET}"\n'
@@ -40,7 +40,8 @@ class ProcessFixture(ClusterFixture):
         tables = [f'{self.cluster_id_line}keys_directory = "keys"\n']
         tables += [f'[[logic]]\nid = {node_id}\ndata_directory = "data/{node_id}"\n{format_addresses(node_id)}'
                    "snapshot_interval_entry_count = 1_000_000\n"  # A restart replays the whole log.
-                   for node_id in logic_ids]
+                   + ("voter = false\n" if node_id in learner_ids else "")
+                   for node_id in (*logic_ids, *learner_ids)]
         tables += [f'[[edge]]\nsite_id = "{site_id}"\nlatitude = 0\nlongitude = {index * SITE_SPACING_DEGREES}\n'
                    f"{format_addresses(site_id)}" for index, site_id in enumerate(self.site_ids)]
         self.config_path.write_text("\n".join(tables))

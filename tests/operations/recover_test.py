@@ -196,9 +196,8 @@ class RecoverTest(ProcessFixture):
     def test_a_later_learner_does_not_undo_a_cold_copy_without_the_command(self) -> None:
         self.start_cluster([1])
         self.take_cold_copy(1)
+        self.write_config([1], learner_ids=[9])
         players = self.start_players()
-        self.write_config([1, 9])
-        self.config_path.write_text(self.config_path.read_text().replace("id = 9\n", "id = 9\nvoter = false\n"))
         self.start_node(9)
         self.run_on_leader("member", "add", 9)
         wait_until(lambda: self.get_statistic(9, "session_count") == 2)
@@ -247,9 +246,8 @@ class RecoverTest(ProcessFixture):
     def test_a_learner_that_the_configuration_omits_does_not_undo_a_cold_copy(self) -> None:
         self.start_cluster([1])
         self.take_cold_copy(1)
+        self.write_config([1], learner_ids=[9])
         players = self.start_players()
-        self.write_config([1, 9])
-        self.config_path.write_text(self.config_path.read_text().replace("id = 9\n", "id = 9\nvoter = false\n"))
         old_config_path = shutil.copy(self.config_path, self.cluster_directory / "old.toml")
         self.start_node(9)
         self.run_on_leader("member", "add", 9)

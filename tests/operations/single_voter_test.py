@@ -14,8 +14,7 @@ from rollback_test import LONG_INACTIVITY_S
 class SingleVoterTest(ProcessFixture):
     def start_voter_and_learner(self) -> None:
         self.start_cluster([1])
-        self.write_config([1, 9])
-        self.config_path.write_text(self.config_path.read_text().replace("id = 9\n", "id = 9\nvoter = false\n"))
+        self.write_config([1], learner_ids=[9])
         self.start_node(9)
         self.run_on_leader("member", "add", 9)
         self.wait_until_ready(9)
