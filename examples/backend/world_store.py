@@ -3,6 +3,7 @@
 import base64
 import itertools
 import logging
+import os
 import secrets
 import sqlite3
 from collections.abc import Callable, Iterable
@@ -36,7 +37,8 @@ def open_database(path: Path) -> sqlite3.Connection:
     database = sqlite3.connect(path, timeout=30)
     database.executescript("""
         PRAGMA journal_mode = WAL;
-        CREATE TABLE IF NOT EXISTS commands (sequence INTEGER PRIMARY KEY, data BLOB NOT NULL, tick INTEGER);
+        CREATE TABLE IF NOT EXISTS commands (sequence INTEGER PRIMARY KEY, payload BLOB NOT NULL, tick INTEGER);
+        CREATE TABLE IF NOT EXISTS generation (id INTEGER PRIMARY KEY, value TEXT NOT NULL);
         CREATE TABLE IF NOT EXISTS producers (replaced_name TEXT UNIQUE, name TEXT, sequence_offset INTEGER,
                                               history_id TEXT);
         CREATE TABLE IF NOT EXISTS event_cursor (id INTEGER PRIMARY KEY, cursor TEXT NOT NULL);
@@ -48,10 +50,41 @@ def open_database(path: Path) -> sqlite3.Connection:
     """)
     with database:
         database.execute("BEGIN IMMEDIATE")
-        # The writer of release 0.6.0 knows one producer name, under which it would apply later commands again.
-        if database.execute("SELECT 1 FROM pragma_table_info('commands') WHERE name = 'payload'").fetchone():
+        # The writer of release 0.6.0 knows one producer name, so it would erase the ticks of later commands, and apply
+        # them again. It fails without these two columns. A generated column is read-only, and not in this list.
+        column_names = {name for name, in database.execute("SELECT name FROM pragma_table_info('commands')")}
+        if "payload" in column_names:
             database.execute("ALTER TABLE commands RENAME COLUMN payload TO data")
+        if "tick" in column_names:
+            database.execute("ALTER TABLE commands RENAME COLUMN tick TO applied_tick")
+            database.execute("ALTER TABLE commands ADD COLUMN tick INTEGER AS (applied_tick)")
     return database
+
+
+class GenerationFile:
+    """Reveals that a database has returned to a backup. The database stores the content and the ctime of a file beside
+    it. That file is newer than a restored database, or has another ctime if it was restored too. Only the rollback of
+    a whole file system preserves both. Call the methods within a write transaction."""
+
+    def __init__(self, database: sqlite3.Connection) -> None:
+        self.database = database
+        database_path = database.execute("SELECT file FROM pragma_database_list WHERE name = 'main'").fetchone()[0]
+        self.path = Path(f"{database_path}-generation") if database_path else None
+
+    def read_generation(self) -> str:
+        if self.path is None or not self.path.exists():
+            return ""
+        return f"{self.path.read_bytes().hex()} {self.path.stat().st_ctime_ns}"
+
+    def is_database_current(self) -> bool:
+        return bool(self.database.execute("SELECT value FROM generation").fetchone() == (self.read_generation(),))
+
+    def advance_generation(self) -> None:
+        """It needs no fsync, since a lost write or an aborted transaction only looks like a restore."""
+        if self.path is not None:
+            with open(os.open(self.path, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
+                file.write(secrets.token_bytes(16))
+        self.database.execute("REPLACE INTO generation VALUES (1, ?)", (self.read_generation(),))
 
 
 class CommandWriter:
@@ -60,12 +93,14 @@ class CommandWriter:
     pending, and stays so if the world can no longer confirm it. A return to an undone history does not update it.
 
     A database that has returned to a backup lacks commands whose numbers this world has used, or a world that a later
-    restore brings back. The writer therefore continues under a new producer name if the world is ahead or has another
-    history_id, so create it after such a restore. Each name is a random prefix, a dot and producer. Only a
-    restore during a name's first batch can make that batch overtake earlier commands."""
+    restore brings back, or a later backup of the database. The writer therefore continues under a new producer name if
+    GenerationFile shows a restore, or if the world is ahead or has another history_id, so create it after such a
+    restore. Each name is a random prefix, a dot and producer. Only a restore during a name's first batch can make that
+    batch overtake earlier commands."""
 
     def __init__(self, client: ApiClient, database: sqlite3.Connection, producer: str) -> None:
         self.client, self.database, self.first_name = client, database, producer
+        self.generation_file = GenerationFile(database)
         self.next_sequences: dict[str, int] = {}  # By producer name, in the database's numbering.
         last_producer = self.list_producers()[-1]
         self.compare_pending_commands(last_producer)
@@ -81,7 +116,13 @@ class CommandWriter:
         if (size := max((len(payload) for payload, in rows), default=0)) > COMMAND_SIZE_MAX:
             raise ValueError(f"a command has size={size}, and the limit is {COMMAND_SIZE_MAX} bytes")
         with self.database:
+            if not self.database.in_transaction:
+                self.database.execute("BEGIN IMMEDIATE")
+            if not self.generation_file.is_database_current():
+                producer = self.select_producers()[-1]
+                self.replace_producer(producer, producer.last_sequence, producer.history_id)
             self.database.executemany("INSERT INTO commands (data) VALUES (?)", rows)
+            self.generation_file.advance_generation()
 
     def submit_commands(self) -> None:
         """Returns once the world has applied every stored command. That includes those that a restore has undone."""
@@ -99,9 +140,13 @@ class CommandWriter:
     def list_producers(self) -> list[Producer]:
         with self.database:
             self.database.execute("BEGIN")
-            starts = [(self.first_name, 0, None),
-                      *self.database.execute("SELECT name, sequence_offset, history_id FROM producers ORDER BY rowid")]
-            ends = [offset for _, offset, _ in starts[1:]] + [self.get_last_sequence()]
+            return self.select_producers()
+
+    def select_producers(self) -> list[Producer]:
+        """Requires a transaction."""
+        starts = [(self.first_name, 0, None),
+                  *self.database.execute("SELECT name, sequence_offset, history_id FROM producers ORDER BY rowid")]
+        ends = [offset for _, offset, _ in starts[1:]] + [self.get_last_sequence()]
         producers = [Producer(name, offset, end, history_id) for (name, offset, history_id), end in zip(starts, ends)]
         return [item for item in producers[:-1] if item.last_sequence > item.sequence_offset] + producers[-1:]
 
@@ -133,9 +178,9 @@ class CommandWriter:
         reply = self.post_batch(producer, first_sequence, payloads)
         next_sequence = self.next_sequences[producer.name] = producer.sequence_offset + int(reply["next_sequence"])
         with self.database:
-            self.database.execute("UPDATE commands SET tick = NULL WHERE sequence BETWEEN ? AND ? AND tick IS NOT NULL",
-                                  (next_sequence, producer.last_sequence))
-            self.database.executemany("UPDATE commands SET tick = ? WHERE sequence = ?",
+            self.database.execute("UPDATE commands SET applied_tick = NULL WHERE sequence BETWEEN ? AND ? AND "
+                                  "tick IS NOT NULL", (next_sequence, producer.last_sequence))
+            self.database.executemany("UPDATE commands SET applied_tick = ? WHERE sequence = ?",
                                       zip(reply.get("ticks", []), itertools.count(first_sequence)))
             if next_sequence > (last_sequence := self.get_last_sequence()) + 1:
                 self.replace_producer(producer, last_sequence, reply.get("history_id"))
@@ -144,11 +189,13 @@ class CommandWriter:
     def replace_producer(self, producer: Producer, last_sequence: int, history_id: str | None) -> None:
         """Gives the commands after last_sequence a new name, unless producer has been replaced already."""
         name = f"{secrets.token_hex(8)}.{self.first_name}"[:PRODUCER_SIZE_MAX]
-        self.database.execute("INSERT OR IGNORE INTO producers VALUES (?, ?, ?, ?)",
-                              (producer.name, name, last_sequence, history_id))
+        if self.database.execute("INSERT OR IGNORE INTO producers VALUES (?, ?, ?, ?)",
+                                 (producer.name, name, last_sequence, history_id)).rowcount:
+            self.generation_file.advance_generation()
 
     def compare_pending_commands(self, producer: Producer) -> None:
-        """An undone history of this database may have used the numbers of pending commands for others."""
+        """After the rollback of a file system, an undone history of this database may have used the numbers of pending
+        commands for others."""
         reply = self.post_batch(producer, producer.sequence_offset + 1, [])
         applied = producer._replace(
             last_sequence=min(producer.last_sequence, producer.sequence_offset + reply["next_sequence"] - 1))

@@ -1,5 +1,6 @@
 """The example's world_store.py through restores of the world and of its own database."""
 
+import shutil
 import sqlite3
 import unittest
 import unittest.mock
@@ -8,7 +9,7 @@ from api_client import ApiClient, Json
 from backend_checker import ECHO_COMMAND
 from backend_process_test import BackendFixture
 from known_issue import expect_known_failure
-from world_store import COMMAND_SIZE_MAX, CommandWriter, Event, EventReader, open_database
+from world_store import COMMAND_SIZE_MAX, CommandWriter, Event, EventReader, GenerationFile, open_database
 
 
 class WorldStoreTest(BackendFixture):
@@ -52,6 +53,12 @@ class WorldStoreTest(BackendFixture):
         self.database.backup(copy)
         return copy
 
+    def roll_back_file_system(self, copy: sqlite3.Connection) -> None:
+        """Restores copy with a matching generation file. A test cannot set that file's ctime, as a snapshot does."""
+        copy.backup(self.database)
+        with self.database:
+            GenerationFile(self.database).advance_generation()
+
     def test_store_upgrades_an_earlier_database_and_stops_its_writer(self) -> None:
         """That writer would submit the commands of later producer names again."""
         earlier_database = sqlite3.connect(self.directory / "earlier.db", isolation_level=None)
@@ -67,6 +74,10 @@ class WorldStoreTest(BackendFixture):
         self.assertEqual(self.read_values(), [1, 2])
         with self.assertRaisesRegex(sqlite3.OperationalError, "payload"):
             earlier_database.execute("SELECT payload FROM commands")
+        # Its first statement, for a world that has none of its name's commands.
+        with self.assertRaisesRegex(sqlite3.OperationalError, "tick"):
+            earlier_database.execute("UPDATE commands SET tick = NULL WHERE sequence >= 1 AND tick IS NOT NULL")
+        self.assertEqual(earlier_database.execute("SELECT COUNT(tick) FROM commands").fetchone(), (2,))
 
     def test_store_follows_the_world_between_histories_that_share_sequence_numbers(self) -> None:
         histories: dict[str, list[int]] = {}
@@ -116,7 +127,7 @@ class WorldStoreTest(BackendFixture):
         self.submit_values(2, 3)
         self.run_command("backup", self.directory / "later")
         self.run_command("restore", self.directory / "earlier")
-        copy.backup(self.database)
+        self.roll_back_file_system(copy)
         self.submit_values(4)
         self.run_command("restore", self.directory / "later")
         self.submit_values(5)
@@ -129,26 +140,72 @@ class WorldStoreTest(BackendFixture):
     def test_store_skips_no_command_after_a_return_to_an_empty_database(self) -> None:
         self.check_return_to_undone_world([2, 3, 4, 5])
 
-    def test_store_skips_no_pending_command_of_an_undone_database(self) -> None:
+    def copy_around_pending_values(self, *values: int) -> tuple[sqlite3.Connection, sqlite3.Connection]:
+        """Submits the value 1. Returns copies of the database from before and after it has stored values."""
         self.submit_values(1)
         earlier_copy = self.copy_database()
-        CommandWriter(self.client, self.database, "p").add_commands(ECHO_COMMAND.pack(1, 1, value) for value in (2, 3))
-        later_copy = self.copy_database()
-        earlier_copy.backup(self.database)
+        CommandWriter(self.client, self.database, "p").add_commands(ECHO_COMMAND.pack(1, 1, value) for value in values)
+        return earlier_copy, self.copy_database()
+
+    def test_store_skips_no_pending_command_of_an_undone_database(self) -> None:
+        earlier_copy, later_copy = self.copy_around_pending_values(2, 3)
+        self.roll_back_file_system(earlier_copy)
         self.submit_values(2, 4, 5)
-        later_copy.backup(self.database)
+        self.roll_back_file_system(later_copy)
         self.submit_values(6)
         self.assertEqual(self.read_values(), [1, 2, 4, 5, 3, 6])
 
-    def test_known_issue_store_skips_no_pending_command_that_the_world_cannot_compare(self) -> None:
-        self.submit_values(1)
-        earlier_copy = self.copy_database()
-        CommandWriter(self.client, self.database, "p").add_commands([ECHO_COMMAND.pack(1, 1, 2)])
-        later_copy = self.copy_database()
+    def test_store_skips_no_pending_command_that_the_world_cannot_compare(self) -> None:
+        earlier_copy, later_copy = self.copy_around_pending_values(2)
         earlier_copy.backup(self.database)
         for _ in range(65):
             self.submit_values(3)
         later_copy.backup(self.database)
+        self.submit_values(4)
+        self.assertEqual(self.read_values(), [1, *[3] * 65, 2, 4])
+
+    def test_store_repeats_no_pending_command_that_was_applied_after_the_backup(self) -> None:
+        _, later_copy = self.copy_around_pending_values(2)
+        for _ in range(65):
+            self.submit_values(3)
+        later_copy.backup(self.database)
+        with self.assertLogs(level="WARNING"):
+            self.submit_values(4)
+        self.assertEqual(self.read_values(), [1, 2, *[3] * 65, 4])
+
+    def test_store_skips_no_pending_command_if_the_world_is_restored_too(self) -> None:
+        earlier_copy, later_copy = self.copy_around_pending_values(2)
+        self.run_command("backup", self.directory / "earlier")
+        earlier_copy.backup(self.database)
+        self.submit_values(3)
+        self.run_command("backup", self.directory / "later")
+        self.run_command("restore", self.directory / "earlier")
+        later_copy.backup(self.database)
+        self.submit_values(4)
+        self.run_command("restore", self.directory / "later")
+        self.submit_values(5)
+        self.assertEqual(self.read_values(), [1, 3, 2, 4, 5])
+
+    def test_store_notices_a_restore_that_includes_its_generation_file(self) -> None:
+        self.submit_values(1)
+        path = self.directory / "store.db-generation"
+        earlier_copy, copy_path = self.copy_database(), shutil.copy2(path, self.directory / "copy")
+        CommandWriter(self.client, self.database, "p").add_commands([ECHO_COMMAND.pack(1, 1, 2)])
+        later_copy = self.copy_database()
+        earlier_copy.backup(self.database)
+        shutil.move(copy_path, path)
+        # The payload of the pending command, so that no comparison can distinguish the two.
+        self.submit_values(2)
+        later_copy.backup(self.database)
+        self.submit_values(3)
+        self.assertEqual(self.read_values(), [1, 2, 2, 3])
+
+    def test_known_issue_store_skips_no_pending_command_after_two_rollbacks_of_the_file_system(self) -> None:
+        earlier_copy, later_copy = self.copy_around_pending_values(2)
+        self.roll_back_file_system(earlier_copy)
+        for _ in range(65):
+            self.submit_values(3)
+        self.roll_back_file_system(later_copy)
         with self.assertLogs(level="WARNING"):
             self.submit_values(4)
         values = self.read_values()
