@@ -6,8 +6,12 @@ export type ChannelFactory = (ip: string, port: number, handlers: ChannelHandler
 const setupTimeoutMs = 3000;
 /** The core's reply_timeout, which outlasts a 100 ms stall of an edge. */
 const replyTimeoutMinMs = 130;
-/** For a channel's first reply. It bounds the rate of set-ups toward an edge that answers no datagram. */
-const firstReplyTimeoutMinMs = 750;
+/**
+ * For a channel's first reply, and after two overdue replies within overdueReplyWindowMs. It bounds the rate of set-ups
+ * toward an edge that answers no datagram, and on a device whose stalls each set-up would lengthen.
+ */
+const longReplyTimeoutMinMs = 750;
+const overdueReplyWindowMs = 10_000;
 /** An edge ends a channel after this silence, which a suspended page cannot prevent. */
 const edgeIdleTimeoutMs = 15_000;
 /**
@@ -38,6 +42,8 @@ class EdgeLink implements ChannelHandlers {
   #idleDurationMaxMs = edgeIdleTimeoutMs;
   /** How long the page has been sending without a reply, or null if it has sent nothing since the last one. */
   #silenceMs: number | null = null;
+  /** The last two times at which the current channel replied after its timeout, oldest first. */
+  #overdueReplyTimesMs: [number, number] = [-Infinity, -Infinity];
 
   constructor(
     readonly openChannel: (handlers: ChannelHandlers) => DataChannel,
@@ -52,7 +58,8 @@ class EdgeLink implements ChannelHandlers {
     this.#silenceMs = this.#silenceMs === null ? 0 : this.#silenceMs + Math.min(intervalMs, this.#replyTimeoutMs / 2);
     if (this.#current?.isOpen) {
       this.#current.send(datagram);
-      if (this.#silenceMs < this.#replyTimeoutMs && intervalMs < this.#idleDurationMaxMs) {
+      const timeoutMinMs = nowMs - this.#overdueReplyTimesMs[0] < overdueReplyWindowMs ? longReplyTimeoutMinMs : 0;
+      if (this.#silenceMs < Math.max(this.#replyTimeoutMs, timeoutMinMs) && intervalMs < this.#idleDurationMaxMs) {
         return;
       }
     }
@@ -72,7 +79,7 @@ class EdgeLink implements ChannelHandlers {
     this.#current = channel;
     this.#next = null;
     this.#openTimeMs = performance.now();
-    this.#replyTimeoutMs = Math.max(this.#openTimeMs - channel.startTimeMs, firstReplyTimeoutMinMs);
+    this.#replyTimeoutMs = Math.max(this.#openTimeMs - channel.startTimeMs, longReplyTimeoutMinMs);
     this.#silenceMs = null;
     if (this.#heldDatagram !== null) {
       channel.send(this.#heldDatagram);
@@ -81,6 +88,9 @@ class EdgeLink implements ChannelHandlers {
 
   handleDatagram(channel: DataChannel, datagram: Uint8Array): void {
     if (channel === this.#current) {
+      if ((this.#silenceMs ?? 0) >= this.#replyTimeoutMs) {
+        this.#overdueReplyTimesMs = [this.#overdueReplyTimesMs[1], performance.now()];
+      }
       if (this.#openTimeMs !== null) {
         // A set-up takes four round trips. A loss or a pause lengthens either measurement.
         const roundTripMs = Math.min(

@@ -9,6 +9,8 @@ class EchoLink {
   /** The edge has forgotten the channels that started earlier. */
   restartTimeMs = 0;
   nowMs = 0;
+  /** Delays each reply and each step of a set-up. */
+  stallMs = 0;
   setupCount = 0;
   #replyCount = 0;
   #events: { timeMs: number; run: () => void }[] = [];
@@ -20,7 +22,7 @@ class EchoLink {
       (_ip, _port, handlers) => {
         let isClosed = false;
         const schedule = (delayMs: number, run: () => void) =>
-          this.#events.push({ timeMs: this.nowMs + delayMs, run: () => (isClosed ? undefined : run()) });
+          this.#events.push({ timeMs: this.nowMs + delayMs + this.stallMs, run: () => (isClosed ? undefined : run()) });
         const channel = {
           startTimeMs: this.nowMs,
           progressTimeMs: this.nowMs,
@@ -99,5 +101,25 @@ test("starts_no_set_up_beside_a_channel_that_replies", (context) => {
       link.nowMs += idleMs;
     }
     assert.equal(link.setupCount, 1);
+  }
+});
+
+test("starts_few_set_ups_while_stalls_delay_every_reply", (context) => {
+  for (const [stallCount, idleMs, delayMaxMs] of [
+    [1, 0, 150],
+    [100, 0, 770],
+    [100, 10_000, 150],
+  ] as const) {
+    const link = new EchoLink(context, 30);
+    const firstReplyTimeMs = link.measureReplyTimeMs();
+    link.stallMs = 200;
+    for (let index = 0; index < stallCount; ++index) {
+      link.measureReplyTimeMs();
+    }
+    assert(link.setupCount <= 3, `setup_count=${link.setupCount}`);
+    link.stallMs = 0;
+    link.restartTimeMs = link.nowMs;
+    link.nowMs += idleMs;
+    assert(link.measureReplyTimeMs() < firstReplyTimeMs + delayMaxMs);
   }
 });
