@@ -26,6 +26,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 
 - [A client without threads and sockets](portable-client.md)
 - [Freezes in the browser](browser-freezes.md)
+- [Browser tests on slow hosts](browser-tests-on-slow-hosts.md)
 - [Stereo](stereo.md)
 - [Asynchronous decoders and surfaces](asynchronous-decoders.md)
 - [The client's local port and the edges' addresses](client-paths.md)

@@ -86,6 +86,13 @@ export class Cluster {
     return Number(new RegExp(`^twinrender_${name} (.+)$`, "m").exec(text)?.[1]);
   }
 
+  async sumEdgeMetric(name: string): Promise<number> {
+    const values = await Promise.all(
+      Array.from({ length: this.#siteCount }, (_, index) => this.readMetric(name, index)),
+    );
+    return values.reduce((sum, value) => sum + value);
+  }
+
   #appendConfig(text: string): void {
     appendFileSync(this.backend.configPath, `${text}\n`);
   }

@@ -1,5 +1,7 @@
 import { createSocket, type Socket } from "node:dgram";
 
+import { getSlowedTimeMs, slowdownFactor } from "./slowdown.js";
+
 export interface LinkConditions {
   oneWayDelayMs: number;
   lossRatio: number;
@@ -56,7 +58,7 @@ export class Link {
     if (this.conditions.downlinkKbitPerS === undefined) {
       return 0;
     }
-    const nowMs = performance.now();
+    const nowMs = getSlowedTimeMs();
     const size = payloadSize + ipAndUdpHeaderSize;
     const queueDelayMs = Math.max(this.#queueEndMs - nowMs, 0);
     this.downlinkSamples.push({ queueDelayMs, size });
@@ -66,13 +68,16 @@ export class Link {
 
   #delay(extraDelayMs: number, send: () => void): void {
     if (Math.random() >= this.conditions.lossRatio) {
-      const dueTimeMs = performance.now() + this.conditions.oneWayDelayMs + extraDelayMs;
-      setTimeout(() => {
-        this.latenessMaxMs = Math.max(this.latenessMaxMs, performance.now() - dueTimeMs);
-        if (!this.#isClosed) {
-          send();
-        }
-      }, this.conditions.oneWayDelayMs + extraDelayMs);
+      const dueTimeMs = getSlowedTimeMs() + this.conditions.oneWayDelayMs + extraDelayMs;
+      setTimeout(
+        () => {
+          this.latenessMaxMs = Math.max(this.latenessMaxMs, getSlowedTimeMs() - dueTimeMs);
+          if (!this.#isClosed) {
+            send();
+          }
+        },
+        (this.conditions.oneWayDelayMs + extraDelayMs) * slowdownFactor,
+      );
     }
   }
 }

@@ -126,8 +126,13 @@ test("tells_the_player_of_its_session_its_freezes_and_a_failed_login", async (co
   }
 
   await waitUntil("the first token has expired", () => Promise.resolve(Date.now() > firstIssueTimeMs + 5000));
-  await cluster.killEdge(0);
-  await waitUntil("s1 serves the player", async () => (await readText(page, "site")) === "● s1");
+  // A player leaves an edge that the host has stalled, so either may serve it.
+  const sourceIndex = (await readText(page, "site")).includes("● s1") ? 1 : 0;
+  await cluster.killEdge(sourceIndex);
+  await waitUntil(
+    "the other edge serves the player",
+    async () => (await readText(page, "site")) === `● s${1 - sourceIndex}`,
+  );
   await waitUntil("the page shows the freeze", async () => /^(\d{3,} ms|\d+ s)$/.test(await readText(page, "freeze")));
 
   context.mock.method(console, "error", () => undefined);

@@ -16,6 +16,8 @@ export interface FrameRecord {
   poseTimeMs: number;
   /** The first call since the previous frame that returned none, or null. */
   emptyCallTimeMs: number | null;
+  /** Counts the page's callbacks, so it omits the refreshes that the host has skipped. */
+  callIndex: number;
   tick: number;
   inputSequence: number;
   siteId: string;
@@ -49,6 +51,7 @@ export class PagePlayer {
   #view: FrameView | null = null;
   #inputTimeMs = -Infinity;
   #emptyCallTimeMs: number | null = null;
+  #callCount = 0;
   #animationFrame = requestAnimationFrame((timeMs) => this.#handleRefresh(timeMs));
 
   static async connect(options: ConnectOptions, route: Route): Promise<PagePlayer> {
@@ -80,6 +83,7 @@ export class PagePlayer {
   #handleRefresh(refreshTimeMs: number): void {
     this.#animationFrame = requestAnimationFrame((timeMs) => this.#handleRefresh(timeMs));
     const callTimeMs = performance.now();
+    const callIndex = this.#callCount++;
     this.client.setPose({ yaw: callTimeMs * 0.012, fieldOfView: 90 });
     const frame = this.client.getFrame(refreshTimeMs + refreshIntervalMs);
     if (frame !== null) {
@@ -89,6 +93,7 @@ export class PagePlayer {
         receiveTimeMs: frame.receiveTimeMs,
         poseTimeMs: frame.poseTimeMs,
         emptyCallTimeMs: this.#emptyCallTimeMs,
+        callIndex,
         tick: Number(frame.tick),
         inputSequence: Number(frame.inputSequence),
         siteId: frame.siteId,

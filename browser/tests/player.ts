@@ -6,9 +6,14 @@ import type { Browser, JSHandle, Page } from "puppeteer-core";
 import { startServer } from "../demo/server.js";
 import type { ClientEvent, ConnectOptions } from "../src/index.js";
 import { Cluster, type ClusterOptions } from "./cluster.js";
+import { findFreezes } from "./freezes.js";
+import type { Link } from "./link.js";
 import type { PagePlayer, PlayerRecord, Route } from "./page_player.js";
 import type { Position } from "./position.js";
-import { launchBrowser, openPage, waitUntil } from "./support.js";
+import { hasStrictLimits, launchBrowser, openPage, waitUntil } from "./support.js";
+
+/** During a handover, a client takes this silence of its source for a failure. */
+const hostStallMinMs = 50;
 
 export interface Fixture {
   cluster: Cluster;
@@ -70,11 +75,18 @@ export class Player {
     );
   }
 
-  countCompletedAttempts(type: ClientEvent["type"]): Promise<number> {
+  /** It need not be the nearest site, since a player leaves an edge that the host has stalled. */
+  async getServingIndex(): Promise<number> {
+    return Number((await this.handle.evaluate(({ client }) => client.getStatus().servingSiteId)).slice(1));
+  }
+
+  countCompletedAttempts(type: ClientEvent["type"], startMs = 0): Promise<number> {
     return this.handle.evaluate(
-      ({ record }, type) =>
-        record.events.filter((event) => event.type === type && event.outcome === "completed").length,
+      ({ record }, type, startMs) =>
+        record.events.filter((event) => event.type === type && event.outcome === "completed" && event.timeMs > startMs)
+          .length,
       type,
+      startMs,
     );
   }
 
@@ -99,6 +111,23 @@ export class Player {
     checkRecord(record);
     return record;
   }
+}
+
+/**
+ * True if the player has recovered after startMs while the page or the link has seen the host stall. Such a stall turns
+ * a handover into a recovery. Reset link.latenessMaxMs at startMs.
+ */
+export function hasRecoveredFromHostStall(record: PlayerRecord, startMs: number, link: Link): boolean {
+  const pageStallsMs = findFreezes(record, startMs).flatMap(({ cause, lengthMs }) =>
+    cause === "page" ? lengthMs : [],
+  );
+  return (
+    !hasStrictLimits &&
+    Math.max(link.latenessMaxMs, ...pageStallsMs) >= hostStallMinMs &&
+    record.events.some(
+      ({ type, outcome, timeMs }) => type === "recovery_finished" && outcome === "completed" && timeMs > startMs,
+    )
+  );
 }
 
 export function checkRecord({ frames, events, sentInputCount }: PlayerRecord): void {

@@ -15,25 +15,33 @@ function checkRecoveryTime(context: TestContext, recoveryMs: number): void {
   assert(recoveryMs < (hasStrictLimits ? 2000 : 10_000));
 }
 
-/** Returns the time from startMs until the first of 30 frames that come within 1 s. */
+/**
+ * Returns the time from startMs until the first of 30 frames that come within 1 s. A busy host skips refreshes, so
+ * without hasStrictLimits they may also come within 60 of the page's callbacks.
+ */
 async function measureResumption(player: Player, startMs: number): Promise<number> {
   await player.waitForFrames(120);
-  const timesMs = (await player.finish()).frames.map((frame) => frame.callTimeMs).filter((timeMs) => timeMs > startMs);
-  return (timesMs.find((timeMs, index) => (timesMs[index + 29] ?? Infinity) - timeMs < 1000) ?? Infinity) - startMs;
+  const frames = (await player.finish()).frames.filter((frame) => frame.callTimeMs > startMs);
+  const firstFrame = frames.find((first, index) => {
+    const { callTimeMs = Infinity, callIndex = Infinity } = frames[index + 29] ?? {};
+    return callTimeMs - first.callTimeMs < 1000 || (!hasStrictLimits && callIndex - first.callIndex < 60);
+  });
+  return (firstFrame?.callTimeMs ?? Infinity) - startMs;
 }
 
 test("recovers_from_a_dead_edge_and_returns_after_its_restart", async (context) => {
   const fixture = await startFixture(context, { sites: [origin, neighbor], link });
   const player = await Player.join(fixture, createStationaryRoute(origin));
-  await player.waitForFrames(120, ["s0"]);
+  await player.waitForFrames(120);
   const startMs = await player.getTimeMs();
-  await fixture.cluster.killEdge(0);
-  await player.waitForFrames(60, ["s1"]);
+  const sourceIndex = await player.getServingIndex();
+  await fixture.cluster.killEdge(sourceIndex);
+  await player.waitForFrames(60, [`s${1 - sourceIndex}`]);
   const endMs = await player.getTimeMs();
   // The page still has its channel to the dead process.
-  await fixture.cluster.startEdge(0);
-  await fixture.cluster.killEdge(1);
-  await player.waitForFrames(60, ["s0"]);
+  await fixture.cluster.startEdge(sourceIndex);
+  await fixture.cluster.killEdge(1 - sourceIndex);
+  await player.waitForFrames(60, [`s${sourceIndex}`]);
   const record = await player.finish();
   checkRecoveryTime(context, getFreezeMs(record, startMs, endMs));
   checkRecoveryTime(context, getFreezeMs(record, endMs));
@@ -46,10 +54,11 @@ test("recovers_when_the_eight_nearest_sites_die_with_its_edge", async (context) 
   })).sort((first, second) => Math.hypot(first.eastM, first.northM) - Math.hypot(second.eastM, second.northM));
   const fixture = await startFixture(context, { sites, link });
   const player = await Player.join(fixture, createStationaryRoute(origin));
-  await player.waitForFrames(120, ["s0"]);
+  await player.waitForFrames(120);
   const startMs = await player.getTimeMs();
-  await Promise.all(Array.from({ length: 9 }, (_, index) => fixture.cluster.killEdge(index)));
-  await player.waitForFrames(60, sites.map((_, index) => `s${index}`).slice(9));
+  const indexes = [...new Set([await player.getServingIndex(), ...sites.keys()])];
+  await Promise.all(indexes.slice(0, 9).map((index) => fixture.cluster.killEdge(index)));
+  await player.waitForFrames(60, indexes.map((index) => `s${index}`).slice(9));
   checkRecoveryTime(context, getFreezeMs(await player.finish(), startMs));
 });
 
@@ -80,7 +89,7 @@ test("resumes_when_a_hidden_tab_returns", async (context) => {
     const session = await tab.createCDPSession();
     await session.send("Page.setWebLifecycleState", { state: "frozen" });
     cluster.link.conditions = { ...link, lossRatio };
-    await waitUntil(`s0 has ${metric}=0`, async () => (await cluster.readMetric(metric, 0)) === 0);
+    await waitUntil(`the edges have ${metric}=0`, async () => (await cluster.sumEdgeMetric(metric)) === 0);
     cluster.link.conditions = link;
     await session.send("Page.setWebLifecycleState", { state: "active" });
     const startMs = await player.getTimeMs();
@@ -92,7 +101,7 @@ test("resumes_when_a_hidden_tab_returns", async (context) => {
 test("recovers_and_delivers_inputs_while_its_tab_is_hidden", async (context) => {
   const fixture = await startFixture(context, { sites: [origin, neighbor], link });
   const player = await Player.join(fixture, createStationaryRoute(origin));
-  await player.waitForFrames(60, ["s0"]);
+  await player.waitForFrames(60);
   await (await player.page.browserContext().newPage()).bringToFront();
   // Chromium starts to throttle a page's timers some time after it is hidden.
   await waitUntil("the page's timers are throttled", () =>
@@ -102,11 +111,15 @@ test("recovers_and_delivers_inputs_while_its_tab_is_hidden", async (context) => 
       return document.hidden && performance.now() - startMs > 300;
     }),
   );
-  await fixture.cluster.killEdge(0);
+  const sourceIndex = await player.getServingIndex();
+  await fixture.cluster.killEdge(sourceIndex);
   const startMs = await player.getTimeMs();
   await player.handle.evaluate(({ client }) => void client.sendInput(Uint8Array.of(2, 0, 0)));
   // Each call of the client would run it in place of its timer.
-  await waitUntil("s1 has an instance", async () => (await fixture.cluster.readMetric("edge_instances", 1)) === 1);
+  await waitUntil(
+    "the other edge has an instance",
+    async () => (await fixture.cluster.readMetric("edge_instances", 1 - sourceIndex)) === 1,
+  );
   await waitUntil("the input is acknowledged", () =>
     player.handle.evaluate(({ client }) => client.getStatus().pendingInputCount === 0),
   );

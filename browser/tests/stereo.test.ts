@@ -70,9 +70,8 @@ test("hands_over_an_emulated_headset_in_stereo_beside_a_phone", async (context) 
   await headset.goto(url);
   const waitForStereoInstances = (stereoCount: number) =>
     waitUntil(`the edges have 2 instances, of which ${stereoCount} are stereo`, async () => {
-      const sumMetric = async (name: string) =>
-        (await cluster.readMetric(name, 0)) + (await cluster.readMetric(name, 1));
-      return (await sumMetric("edge_instances")) === 2 && (await sumMetric("edge_stereo_instances")) === stereoCount;
+      const instanceCount = await cluster.sumEdgeMetric("edge_instances");
+      return instanceCount === 2 && (await cluster.sumEdgeMetric("edge_stereo_instances")) === stereoCount;
     });
 
   await waitForStereoInstances(0);

@@ -8,15 +8,17 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { type Browser, launch, type Page, type Viewport } from "puppeteer-core";
 
+import { getSlowedTimeMs, slowdownFactor, slowPageClock } from "./slowdown.js";
+
 /** Wall-clock limits apply only on a quiet machine. benchmarks/browser.sh sets this. */
 export const hasStrictLimits = process.env.TWINRENDER_STRICT_LIMITS === "1";
 
 const timeoutMs = 90_000;
 
 export async function waitUntil(condition: string, isMet: () => Promise<boolean>, limitMs = timeoutMs): Promise<void> {
-  const deadlineMs = performance.now() + limitMs;
+  const deadlineMs = getSlowedTimeMs() + limitMs;
   while (!(await isMet())) {
-    assert(performance.now() < deadlineMs, `timed out after ${limitMs} ms, waiting until ${condition}`);
+    assert(getSlowedTimeMs() < deadlineMs, `timed out after ${limitMs} ms, waiting until ${condition}`);
     await sleep(200);
   }
 }
@@ -58,11 +60,14 @@ export async function launchBrowser(test: TestContext, { hasWebGl = true } = {})
 /** Opens a window of its own. An uncaught error of the page fails the test. */
 export async function openPage(browser: Browser, url: string, viewport?: Viewport): Promise<Page> {
   const page = await (await browser.createBrowserContext()).newPage();
-  page.setDefaultTimeout(timeoutMs);
+  page.setDefaultTimeout(timeoutMs * slowdownFactor);
   page.on("pageerror", (error) => {
     throw error;
   });
   await page.setViewport(viewport ?? { width: 320, height: 200 });
+  if (slowdownFactor > 1) {
+    await page.evaluateOnNewDocument(slowPageClock, slowdownFactor);
+  }
   await page.goto(url);
   return page;
 }
