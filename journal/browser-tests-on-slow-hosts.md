@@ -25,10 +25,10 @@ The nodes, the link and the page's script share the slowed clock, so each limit,
 Chromium's own threads keep real time. The page's refreshes come from a timer, since the real ones crossed three threads for each of 60 callbacks per
 second, and a fifth of the slowed refreshes were still missed.
 
-A stall of 200 ms is still one of 50 ms, which turns a handover into a recovery. The two tests of a drain accept that only if the page or the link has
-measured such a stall.
+A stall of 200 ms is still one of 50 ms, which turns a handover into a recovery. The two tests of a drain then move the player back and drain
+again, so they still end only after a handover through the gate. Excusing the recovery by a measured stall was rejected, since they could then pass without one.
 
 ## Cost
 
 Those tests no longer notice a client that is up to four times too slow for real time. `benchmarks/browser.sh` runs the same code in real time.
-The tests of recoveries stay in real time, since Chromium's throttling of hidden tabs is part of them. All browser tests run one at a time.
+The tests of recoveries stay in real time, since Chromium's throttling of hidden tabs is part of them. They and the tests of handovers run one at a time.

@@ -3,7 +3,7 @@ import { test } from "node:test";
 
 import type { ConnectOptions } from "../src/index.js";
 import { getFreezeMs } from "./freezes.js";
-import { createStationaryRoute, hasRecoveredFromHostStall, Player, startFixture } from "./player.js";
+import { createStationaryRoute, drainUntilHandover, Player, startFixture } from "./player.js";
 import { hasStrictLimits, openPage } from "./support.js";
 
 const link = { oneWayDelayMs: 15, lossRatio: 0 };
@@ -17,7 +17,6 @@ test("rotates_certificates_during_play", async (context) => {
   const player = await Player.join(fixture, createStationaryRoute(origin), first);
   await player.waitForFrames(120, ["s0"]);
   const startMs = await player.getTimeMs();
-  cluster.link.latenessMaxMs = 0;
 
   await cluster.backend.runCommand("keys", "rotate");
   const second = await cluster.backend.issueSession("--session", "7");
@@ -28,8 +27,7 @@ test("rotates_certificates_during_play", async (context) => {
   );
   // The page has never connected to this site, and learns of it from its edge.
   await cluster.addSite(destination);
-  await cluster.backend.runCommand("drain", "s0");
-  await player.waitForFrames(90, ["s1"]);
+  const drainStartMs = await drainUntilHandover(cluster, player, 0);
   await cluster.backend.runCommand(
     "keys",
     "retire",
@@ -38,13 +36,8 @@ test("rotates_certificates_during_play", async (context) => {
   );
   await player.waitForFrames(120, ["s1"]);
 
-  const handoverCount = await player.countCompletedAttempts("handover_finished");
-  const record = await player.finish();
-  assert(
-    handoverCount === 1 || hasRecoveredFromHostStall(record, startMs, cluster.link),
-    `handover_count=${handoverCount}`,
-  );
-  const freezeMs = getFreezeMs(record, startMs);
+  assert.equal(await player.countCompletedAttempts("handover_finished", drainStartMs), 1);
+  const freezeMs = getFreezeMs(await player.finish(), startMs);
   context.diagnostic(`freeze_max_ms=${freezeMs.toFixed(1)}`);
   assert(!hasStrictLimits || freezeMs === 0);
 });

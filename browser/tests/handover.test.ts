@@ -3,7 +3,7 @@ import { availableParallelism } from "node:os";
 import { test } from "node:test";
 
 import { describeFreezes, getFreezeMs } from "./freezes.js";
-import { createStationaryRoute, hasRecoveredFromHostStall, Player, startFixture } from "./player.js";
+import { createStationaryRoute, drainUntilHandover, Player, startFixture } from "./player.js";
 import { slowdownFactor } from "./slowdown.js";
 import { getPercentile, hasStrictLimits, waitUntil } from "./support.js";
 
@@ -99,14 +99,8 @@ test("leaves_a_draining_edge_on_a_long_path", async (context) => {
   const fixture = await startFixture(context, { sites, link: { oneWayDelayMs: 30, lossRatio: 0 } });
   const player = await Player.join(fixture, createStationaryRoute(origin));
   await player.waitForFrames(120);
-  const startMs = await player.getTimeMs();
-  fixture.cluster.link.latenessMaxMs = 0;
-  const sourceIndex = await player.getServingIndex();
-  await fixture.cluster.backend.runCommand("drain", `s${sourceIndex}`);
-  await player.waitForFrames(90, [`s${1 - sourceIndex}`]);
-  const handoverCount = await player.countCompletedAttempts("handover_finished", startMs);
-  const record = await player.finish();
-  assert(handoverCount >= 1 || hasRecoveredFromHostStall(record, startMs, fixture.cluster.link));
+  await drainUntilHandover(fixture.cluster, player, await player.getServingIndex());
+  await player.finish();
 });
 
 test("builds_no_standing_queue_at_2500_kbit_per_s", async (context) => {

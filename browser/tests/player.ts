@@ -6,14 +6,12 @@ import type { Browser, JSHandle, Page } from "puppeteer-core";
 import { startServer } from "../demo/server.js";
 import type { ClientEvent, ConnectOptions } from "../src/index.js";
 import { Cluster, type ClusterOptions } from "./cluster.js";
-import { findFreezes } from "./freezes.js";
-import type { Link } from "./link.js";
 import type { PagePlayer, PlayerRecord, Route } from "./page_player.js";
 import type { Position } from "./position.js";
-import { hasStrictLimits, launchBrowser, openPage, waitUntil } from "./support.js";
+import { launchBrowser, openPage, waitUntil } from "./support.js";
 
-/** During a handover, a client takes this silence of its source for a failure. */
-const hostStallMinMs = 50;
+/** The default of `twinrender drain`. */
+const drainTimeoutMs = 300_000;
 
 export interface Fixture {
   cluster: Cluster;
@@ -114,20 +112,30 @@ export class Player {
 }
 
 /**
- * True if the player has recovered after startMs while the page or the link has seen the host stall. Such a stall turns
- * a handover into a recovery. Reset link.latenessMaxMs at startMs.
+ * Drains the edge sourceIndex of two, until the player has handed over to the other. A stall of the host can move the
+ * player by a recovery instead, so it is then drained back first. Returns the start of the last drain.
  */
-export function hasRecoveredFromHostStall(record: PlayerRecord, startMs: number, link: Link): boolean {
-  const pageStallsMs = findFreezes(record, startMs).flatMap(({ cause, lengthMs }) =>
-    cause === "page" ? lengthMs : [],
+export async function drainUntilHandover({ backend }: Cluster, player: Player, sourceIndex: number): Promise<number> {
+  const [sourceId, destinationId] = [`s${sourceIndex}`, `s${1 - sourceIndex}`];
+  let startMs = 0;
+  await waitUntil(
+    `the player has handed over from ${sourceId}`,
+    async () => {
+      startMs = await player.getTimeMs();
+      await backend.runCommand("drain", sourceId);
+      await player.waitForFrames(90, [destinationId]);
+      if ((await player.countCompletedAttempts("handover_finished", startMs)) > 0) {
+        return true;
+      }
+      await backend.runCommand("drain", sourceId, "--cancel");
+      await backend.runCommand("drain", destinationId);
+      await player.waitForFrames(90, [sourceId]);
+      await backend.runCommand("drain", destinationId, "--cancel");
+      return false;
+    },
+    drainTimeoutMs,
   );
-  return (
-    !hasStrictLimits &&
-    Math.max(link.latenessMaxMs, ...pageStallsMs) >= hostStallMinMs &&
-    record.events.some(
-      ({ type, outcome, timeMs }) => type === "recovery_finished" && outcome === "completed" && timeMs > startMs,
-    )
-  );
+  return startMs;
 }
 
 export function checkRecord({ frames, events, sentInputCount }: PlayerRecord): void {
