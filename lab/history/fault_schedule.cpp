@@ -15,6 +15,8 @@ namespace {
 
 constexpr double recovery_limit_us = 2 * second_us;
 constexpr double logic_restart_limit_us = 5 * second_us;
+/// Delayed inputs must be acknowledged this long after the deadline for frames.
+constexpr double acknowledgement_delay_max_us = second_us;
 
 /// Returns whether a fault of the serving edge can have caused a gap. A limit may be harmless, so it needs evidence.
 bool can_cause_gap(std::string_view action, FreezeCause observed_cause) {
@@ -42,7 +44,9 @@ std::vector<std::pair<double, double>> list_intervals(const std::set<double>& bo
 
 FaultSchedule::FaultSchedule(const Scenario& scenario, std::span<const FaultRecord> faults,
                              std::span<const PlayerSummary> players)
-    : scenario_(scenario), edge_faults_(scenario.sites.size()) {
+    : scenario_(scenario),
+      edge_faults_(scenario.sites.size()),
+      quorum_losses_(list_logic_outages(faults, scenario.logic_voters, players)) {
   for (const FaultRecord& fault : faults) {
     // An edge that gets SIGTERM drains, which no player may notice.
     if (fault.target.starts_with(edge_target_prefix) && !has_action(fault, FaultAction::drain) &&
@@ -56,19 +60,11 @@ FaultSchedule::FaultSchedule(const Scenario& scenario, std::span<const FaultReco
       }
     }
   }
-  add_quorum_losses(faults, players);
 }
 
-void FaultSchedule::add_quorum_losses(std::span<const FaultRecord> faults, std::span<const PlayerSummary> players) {
-  for (const auto& [start_us, end_us] : list_logic_outages(faults, scenario_.logic_voters, players)) {
-    const double deadline_us = end_us + logic_restart_limit_us;
-    quorum_losses_.push_back({{start_us, deadline_us}, deadline_us, "logic_outage"});
-  }
-}
-
-std::vector<FaultSchedule::Outage> FaultSchedule::list_outages(std::size_t player_index,
+std::vector<FaultSchedule::Outage> FaultSchedule::list_outages(const PlayerSummary& player,
                                                                std::optional<std::size_t> site_index) const {
-  LinkSchedule link(scenario_, player_index);
+  LinkSchedule link(scenario_, player.player_index);
   const auto site_indexes =
       std::views::iota(site_index.value_or(0), site_index ? *site_index + 1 : scenario_.sites.size());
   const auto drops_everything = [&](double time_s) {
@@ -79,16 +75,28 @@ std::vector<FaultSchedule::Outage> FaultSchedule::list_outages(std::size_t playe
                                  });
     });
   };
-  std::vector<Outage> outages = quorum_losses_;
+  std::vector<Outage> outages;
+  for (const TimeInterval& loss : quorum_losses_) {
+    const double deadline_us = loss.end_us + logic_restart_limit_us;
+    const double resume_time_us = find_resume_time_us(player, loss, deadline_us);
+    outages.push_back({{loss.start_us, resume_time_us},
+                       deadline_us,
+                       std::min(resume_time_us + recovery_limit_us, deadline_us + acknowledgement_delay_max_us),
+                       "logic_outage"});
+  }
   for (const auto& [start_s, end_s] :
        list_intervals(link.list_change_times_s(&LinkParameters::loss_percent), drops_everything)) {
     const double end_us = end_s * second_us;
-    outages.push_back({{start_s * second_us, end_us + in_flight_us}, end_us + recovery_limit_us, "link_outage"});
+    const double deadline_us = end_us + recovery_limit_us;
+    outages.push_back({{start_s * second_us, end_us + in_flight_us},
+                       deadline_us,
+                       deadline_us + acknowledgement_delay_max_us,
+                       "link_outage"});
   }
   return outages;
 }
 
-GapExplanation FaultSchedule::explain_gap(std::size_t player_index, std::optional<std::size_t> site_index,
+GapExplanation FaultSchedule::explain_gap(const PlayerSummary& player, std::optional<std::size_t> site_index,
                                           const TimeInterval& gap, FreezeCause observed_cause) const {
   GapExplanation explanation{.resume_deadline_us = gap.start_us + recovery_limit_us};
   if (site_index && std::ranges::any_of(edge_faults_[*site_index], [&](const EdgeFault& fault) {
@@ -97,7 +105,7 @@ GapExplanation FaultSchedule::explain_gap(std::size_t player_index, std::optiona
     explanation.cause = GapCause::edge_fault;
     explanation.name = "edge_fault";
   }
-  std::vector<Outage> outages = list_outages(player_index, site_index);
+  std::vector<Outage> outages = list_outages(player, site_index);
   std::ranges::sort(outages, {}, [](const Outage& outage) { return outage.interval.start_us; });
   for (const Outage& outage : outages) {
     // An outage cannot extend a deadline that has passed.
@@ -123,8 +131,8 @@ double FaultSchedule::get_acknowledgement_cutoff_us(const PlayerSummary& player,
   }
   double service_end_us = leave_us;
   for (const auto& [site_index, end_us] : serving_ends_us) {
-    for (const Outage& outage : list_outages(player.player_index, site_index)) {
-      if (outage.resume_deadline_us > leave_us - second_us && outage.interval.start_us < end_us) {
+    for (const Outage& outage : list_outages(player, site_index)) {
+      if (outage.acknowledgement_deadline_us > leave_us && outage.interval.start_us < end_us) {
         service_end_us = std::min(service_end_us, outage.interval.start_us);
       }
     }

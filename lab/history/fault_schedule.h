@@ -27,15 +27,16 @@ class FaultSchedule {
 
   /// site_index is the serving site when the gap began, absent before the player's first frame. observed_cause is the
   /// cause that the player recorded.
-  [[nodiscard]] GapExplanation explain_gap(std::size_t player_index, std::optional<std::size_t> site_index,
+  [[nodiscard]] GapExplanation explain_gap(const PlayerSummary& player, std::optional<std::size_t> site_index,
                                            const TimeInterval& gap, FreezeCause observed_cause) const;
   /// Every input that the player created before the returned time must be acknowledged.
   [[nodiscard]] double get_acknowledgement_cutoff_us(const PlayerSummary& player, double leave_us) const;
 
  private:
   struct Outage {
-    TimeInterval interval;
+    TimeInterval interval;  ///< It explains the gaps that overlap this.
     double resume_deadline_us = 0;
+    double acknowledgement_deadline_us = 0;  ///< Of the inputs that it has delayed.
     std::string_view name;
   };
   struct EdgeFault {
@@ -43,13 +44,13 @@ class FaultSchedule {
     std::string action;
   };
 
-  void add_quorum_losses(std::span<const FaultRecord> faults, std::span<const PlayerSummary> players);
   /// Returns the quorum losses, and the outages of the player's link to site_index, or to every site if it is absent.
-  [[nodiscard]] std::vector<Outage> list_outages(std::size_t player_index, std::optional<std::size_t> site_index) const;
+  [[nodiscard]] std::vector<Outage> list_outages(const PlayerSummary& player,
+                                                 std::optional<std::size_t> site_index) const;
 
   const Scenario& scenario_;
   std::vector<std::vector<EdgeFault>> edge_faults_;  ///< By site index.
-  std::vector<Outage> quorum_losses_;
+  std::vector<TimeInterval> quorum_losses_;
 };
 
 /// Checks that every fault of scenario has one of fault_count records.

@@ -107,20 +107,25 @@ double find_earliest_origin_us(std::span<const PlayerSummary> players, double ti
   return origin_us;
 }
 
-/// Returns the earliest time for the first commit within interval that a displayed frame proves, if any.
-std::optional<double> find_first_commit_us(std::span<const PlayerSummary> players, const TimeInterval& interval) {
-  const double origin_us = find_earliest_origin_us(players, interval.start_us);
-  const double display_min_us = interval.start_us + commit_age_max_us;
-  double display_us = interval.end_us;
+/// Returns the first time within displays at which a frame proves a commit after start_us, or displays.end_us.
+double find_proof_us(std::span<const PlayerSummary> players, double start_us, const TimeInterval& displays) {
+  const double origin_us = find_earliest_origin_us(players, start_us);
+  double display_us = displays.end_us;
   for (const PlayerSummary& player : players) {
-    for (auto run = find_run(player, display_min_us);
+    for (auto run = find_run(player, displays.start_us);
          run != player.runs.end() && static_cast<double>(run->first_display_us) < display_us; ++run) {
       // A stall of the link can deliver old ticks late.
-      const double proof_us = std::max(static_cast<double>(run->first_display_us),
-                                       display_min_us + std::max(get_origin_us(*run) - origin_us, 0.0));
+      const double proof_us = std::max({static_cast<double>(run->first_display_us), displays.start_us,
+                                        start_us + commit_age_max_us + std::max(get_origin_us(*run) - origin_us, 0.0)});
       display_us = proof_us <= static_cast<double>(run->last_display_us) ? std::min(display_us, proof_us) : display_us;
     }
   }
+  return display_us;
+}
+
+/// Returns the earliest time for the first commit within interval that a displayed frame proves, if any.
+std::optional<double> find_first_commit_us(std::span<const PlayerSummary> players, const TimeInterval& interval) {
+  const double display_us = find_proof_us(players, interval.start_us, interval);
   return display_us < interval.end_us ? std::optional(display_us - commit_age_max_us) : std::nullopt;
 }
 
@@ -170,6 +175,10 @@ std::vector<TimeInterval> list_logic_outages(std::span<const FaultRecord> faults
     }
   }
   return outages;
+}
+
+double find_resume_time_us(const PlayerSummary& player, const TimeInterval& outage, double deadline_us) {
+  return find_proof_us({&player, 1}, outage.start_us, {outage.end_us + commit_age_max_us, deadline_us});
 }
 
 }  // namespace twinrender

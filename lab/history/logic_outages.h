@@ -13,4 +13,7 @@ namespace twinrender {
 [[nodiscard]] std::vector<TimeInterval> list_logic_outages(std::span<const FaultRecord> faults, std::size_t voter_count,
                                                            std::span<const PlayerSummary> players);
 
+/// Returns when player displayed the first frame that needs a commit after outage, or deadline_us if that is earlier.
+[[nodiscard]] double find_resume_time_us(const PlayerSummary& player, const TimeInterval& outage, double deadline_us);
+
 }  // namespace twinrender

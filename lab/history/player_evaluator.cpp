@@ -84,7 +84,7 @@ void PlayerEvaluator::evaluate_gaps(const PlayerSummary& player) {
 
 GapExplanation PlayerEvaluator::check_gap(const PlayerSummary& player, std::optional<std::size_t> site_index,
                                           const TimeInterval& gap, FreezeCause observed_cause) {
-  const GapExplanation explanation = schedule_.explain_gap(player.player_index, site_index, gap, observed_cause);
+  const GapExplanation explanation = schedule_.explain_gap(player, site_index, gap, observed_cause);
   if (gap.end_us > explanation.resume_deadline_us) {
     violations_.add(Promise::recovery, "{}: no frame from {:.0f} us ({}) to {:.0f} us, expected one by {:.0f} us",
                     get_route(player).id, gap.start_us, site_index ? scenario_.sites[*site_index].id : "join",
@@ -127,7 +127,7 @@ std::vector<PlayerEvaluator::Gap> PlayerEvaluator::explain_gaps(const PlayerSumm
   for (const LateDecodeGap& gap : gaps) {
     const TimeInterval interval = to_time_interval(gap.interval);
     explained_gaps.push_back(
-        {interval, schedule_.explain_gap(player.player_index, gap.site_index, interval, FreezeCause::unknown).cause});
+        {interval, schedule_.explain_gap(player, gap.site_index, interval, FreezeCause::unknown).cause});
   }
   return explained_gaps;
 }

@@ -6,7 +6,6 @@
 #include "history/history_replay.h"
 #include "history/history_tables.h"
 #include "history/report_format.h"
-#include "support/known_issue.h"
 #include "support/temporary_directory.h"
 #include "test_history.h"
 
@@ -408,12 +407,44 @@ TEST(LogicOutage, does_not_end_with_frames_that_a_stall_has_delayed) {
   EXPECT_EQ(test.evaluate().violations.get_entry(recovery).count, 0);
 }
 
-TEST(LogicOutage, known_issue_excuses_no_gap_after_frames_have_resumed) {
+TEST(LogicOutage, excuses_no_gap_after_frames_have_resumed) {
   TestHistory test;
   test.remove_frames(720, 890);
   ASSERT_EQ(test.evaluate().violations.get_entry(recovery).count, 1);
   test.faults = {{"pause", "logic:all", 10'000'000, 10'010'000}};
-  EXPECT_KNOWN_FAILURE(EXPECT_EQ(test.evaluate().violations.get_entry(recovery).count, 1));
+  EXPECT_EQ(test.evaluate().violations.get_entry(recovery).count, 1);
+}
+
+TEST(LogicOutage, excuses_its_own_gap_but_no_later_freeze_of_a_handover) {
+  TestHistory test;
+  test.faults = {{"kill", "logic:all", 1'000'000, 2'000'000}};
+  test.remove_frames(90, 300);
+  EXPECT_THAT(test.evaluate().violations.get_violated_promises(), testing::IsEmpty());
+  test.remove_frames(330, 331);
+  EXPECT_THAT(test.evaluate().violations.get_violated_promises(), testing::ElementsAre(freeze));
+}
+
+TEST(LogicOutage, excuses_a_gap_after_frames_that_a_stall_has_delayed) {
+  TestHistory test;
+  test.faults = {{"kill", "logic:all", 7'000'000, 7'010'000}};
+  test.remove_frames(450, 700);
+  for (FrameRecord& frame : test.frames) {
+    if (frame.display_us > 7'300'000 && frame.display_us < 8'000'000) {
+      frame.display_us += second_us;
+      *frame.decoded_us += second_us;
+    }
+  }
+  EXPECT_EQ(test.evaluate().violations.get_entry(recovery).count, 0);
+}
+
+TEST(LogicOutage, excuses_no_missing_acknowledgement_2_s_after_frames_have_resumed) {
+  TestHistory test;
+  test.faults = {{"kill", "logic:all", 14'000'000, 15'000'000}};
+  drop_acknowledgements_from(test, 14e6);
+  test.remove_frames(870, 1070);
+  EXPECT_THAT(test.evaluate().violations.get_violated_promises(), testing::ElementsAre(inputs));
+  test.remove_frames(1070, 1090);
+  EXPECT_THAT(test.evaluate().violations.get_violated_promises(), testing::IsEmpty());
 }
 
 TEST(InputViolations, tell_a_late_input_from_a_lost_one_and_list_the_lost_one_first) {
