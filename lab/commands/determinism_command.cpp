@@ -86,18 +86,18 @@ int run_determinism_check(const Game& game, const DeterminismArguments& argument
   // A build that adds a version must still compute the reference's versions alike.
   const GameVersions reference_versions =
       has_reference ? read_game_versions(arguments.reference_path) : result.versions;
-  const ChecksumList comparable =
+  const DeterminismResult compared =
       reference_versions == result.versions || result.divergence
-          ? result.checksums
-          : check_determinism(game, scenario, arguments.rendered_player_count, reference_versions).checksums;
-  const auto divergence = result.divergence ? result.divergence : find_divergence(comparable, reference);
+          ? result
+          : check_determinism(game, scenario, arguments.rendered_player_count, reference_versions);
+  const auto divergence = compared.divergence ? compared.divergence : find_divergence(compared.checksums, reference);
   if (divergence) {
     fmt::print(
         "{} diverged at tick {} {}\n", divergence->part, divergence->tick,
-        result.divergence ? "between two replicas in this process" : "from " + arguments.reference_path.string());
+        compared.divergence ? "between two replicas in this process" : "from " + arguments.reference_path.string());
   }
-  if (result.frame_difference) {
-    report_frame_difference(*result.frame_difference, arguments.picture_path);
+  if (compared.frame_difference) {
+    report_frame_difference(*compared.frame_difference, arguments.picture_path);
   }
   if (!arguments.output_path.empty()) {
     write_output(result, arguments);
@@ -115,6 +115,10 @@ int run_determinism_check(const Game& game, const DeterminismArguments& argument
   uncalled_names.emplace_back("the renderer's advance and second renderings");
   fmt::print("inputs and backend commands had only the payloads of encode_move and encode_tap\n");
   fmt::print("not called: {}\n", fmt::join(uncalled_names, ", "));
+  if (game.get_profile().content_version_min < result.versions.content_version) {
+    fmt::print("content versions below {} are rendered only to match a --compare file\n",
+               result.versions.content_version);
+  }
   if (result.has_cosmetic_masks) {
     fmt::print("frames with a cosmetic mask were compared outside it, and only within this run\n");
   }

@@ -1,1 +1,1 @@
-twinrender_add_module(determinism twinrender_logic twinrender_loadgen twinrender_pictures twinrender_scenario)
+twinrender_add_module(determinism twinrender_edge twinrender_logic twinrender_loadgen twinrender_pictures twinrender_scenario)

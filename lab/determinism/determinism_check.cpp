@@ -6,6 +6,7 @@
 
 #include "determinism/input_stream.h"
 #include "determinism/recording_rules.h"
+#include "edge/replica/world_version.h"
 #include "imaging/frame_views.h"
 #include "loadgen/headset.h"
 #include "loadgen/player_context.h"
@@ -47,27 +48,35 @@ class Replica {
         versions_(versions),
         is_twin_(is_twin),
         rules_(game.get_logic()),
-        state_(create_state()),
-        migrating_state_(versions.rules_version_min < versions.rules_version ? create_state() : nullptr) {}
+        state_(create_state()) {
+    const GameLogic* rules = rules_.get_previous_rules();
+    for (; rules != nullptr; rules = rules->get_previous_rules()) {
+      const RulesVersion version = rules->get_rules_version();
+      if (version >= versions.rules_version_min && version < versions.rules_version) {
+        earlier_worlds_.push_back({version, version, create_state()});
+      }
+    }
+    if (!earlier_worlds_.empty()) {
+      earlier_worlds_.push_back({versions.rules_version_min, versions.rules_version, create_state()});
+    }
+  }
 
   /// Returns the frames of each tick, one for each eye in stereo. That of a session that is not open has no pixels.
   std::vector<std::vector<MaskedFrame>> run_batch(std::span<const TickInput> batch) {
     std::vector<std::vector<MaskedFrame>> frames;
-    for (std::unique_ptr<LogicState>* state : {&state_, &migrating_state_}) {
-      if (is_twin_ && *state) {
-        const Bytes snapshot = (*state)->save_snapshot();
-        *state = create_state();
-        (*state)->restore_snapshot(snapshot);
+    if (is_twin_) {
+      reload_state(state_);
+      for (EarlierWorld& world : earlier_worlds_) {
+        reload_state(world.state);
       }
     }
     for (const TickInput& input : batch) {
       TickChecksums tick{extend_hash(hash_bytes(input.commands), hash_bytes(encode_message(input.poses))),
                          apply_tick(*state_, input, versions_.rules_version)};
-      if (migrating_state_) {
-        const bool is_migrated = 2 * static_cast<double>(input.tick) > scenario_.duration_s * ticks_per_second;
+      const bool is_second_half = 2 * static_cast<double>(input.tick) > scenario_.duration_s * ticks_per_second;
+      for (const EarlierWorld& world : earlier_worlds_) {
         tick.state = extend_hash(
-            tick.state,
-            apply_tick(*migrating_state_, input, is_migrated ? versions_.rules_version : versions_.rules_version_min));
+            tick.state, apply_tick(*world.state, input, is_second_half ? world.final_version : world.initial_version));
       }
       std::vector<MaskedFrame>& tick_frames = frames.emplace_back();
       for (std::size_t index = 0; index < input.poses.size(); ++index) {
@@ -88,8 +97,21 @@ class Replica {
   [[nodiscard]] const RecordingRules& get_rules() const { return rules_; }
 
  private:
+  /// Starts with earlier rules, and is not rendered.
+  struct EarlierWorld {
+    RulesVersion initial_version = 0;
+    RulesVersion final_version = 0;  ///< From half of the scenario on.
+    std::unique_ptr<LogicState> state;
+  };
+
   [[nodiscard]] std::unique_ptr<LogicState> create_state() const {
     return std::make_unique<LogicState>(game_.get_profile(), rules_);
+  }
+
+  void reload_state(std::unique_ptr<LogicState>& state) const {
+    const Bytes snapshot = state->save_snapshot();
+    state = create_state();
+    state->restore_snapshot(snapshot);
   }
 
   void append_views(std::size_t player_index, ViewPose pose, std::vector<MaskedFrame>& frames) {
@@ -124,16 +146,16 @@ class Replica {
     Scene scene{state_->get_tick(), state_->get_tick(), pose, avatar, entities};
     scene.content_version = versions_.content_version;
     scene.eyes = eyes;
-    scene.account_id = state_->get_backend().logins.get_account(session_id);
+    SessionView session;
+    session.account_id = state_->get_backend().logins.get_account(session_id);
     std::vector<SharedRecordPointer> shared_records;
-    if (scene.account_id != 0) {
-      for (const StoredRecord& record : state_->get_backend().records.list_records(scene.account_id)) {
+    if (session.account_id != 0) {
+      for (const StoredRecord& record : state_->get_backend().records.list_records(session.account_id)) {
         shared_records.push_back(create_shared_record(record.key, *record.data));
       }
     }
-    const RecordSet records(std::move(shared_records));
-    scene.records = records.get_records();
-    scene.records_hash = records.get_digest();
+    session.records = std::make_shared<const RecordSet>(std::move(shared_records));
+    session.add_account(scene);
     return renderer.render_frame(scene, is_twin_ ? 0xFF : 0);
   }
 
@@ -143,7 +165,7 @@ class Replica {
   bool is_twin_;
   RecordingRules rules_;
   std::unique_ptr<LogicState> state_;
-  std::unique_ptr<LogicState> migrating_state_;  ///< Null without earlier rules.
+  std::vector<EarlierWorld> earlier_worlds_;
   std::map<SessionId, BlockingRenderer> renderers_;
   ChecksumList checksums_;
   bool has_cosmetic_masks_ = false;

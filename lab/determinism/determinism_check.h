@@ -26,7 +26,8 @@ struct Divergence {
   bool operator==(const Divergence&) const = default;
 };
 
-/// What a run plays. If rules_version_min is below rules_version, a second state migrates from it halfway.
+/// What a run plays. Each of the game's rules from rules_version_min to rules_version has its own world, and a further
+/// world migrates from the first to the last halfway.
 struct GameVersions {
   std::uint32_t rules_version_min = 1;
   std::uint32_t rules_version = 1;

@@ -9,6 +9,7 @@
 #include "sdk/modified_game.h"
 #include "support/marker_game.h"
 #include "support/temporary_directory.h"
+#include "twinrender/command_line.h"
 #include "world/state_hash.h"
 
 namespace twinrender {
@@ -57,11 +58,11 @@ TEST(Determinism, finds_frames_that_diverge_only_with_records) {
   EXPECT_EQ(check_game(game).divergence.value_or(Divergence{}).part, "frames");
 }
 
-/// The second version of MarkerGame's rules. The function with the name divergent_function writes a global counter.
+/// A later version of MarkerGame's rules. The function with the name divergent_function writes a global counter.
 struct CountingRules final : MarkerGame {
-  [[nodiscard]] std::uint32_t get_rules_version() const override { return 2; }
+  [[nodiscard]] std::uint32_t get_rules_version() const override { return version; }
   [[nodiscard]] const GameLogic* get_previous_rules() const override {
-    return has_previous_rules ? &previous : nullptr;
+    return has_previous_rules ? previous_rules : nullptr;
   }
   void handle_timer(World& world, EntityId) const override { count_call(world, "handle_timer"); }
   void close_session(World& world, api::SessionId) const override { count_call(world, "close_session"); }
@@ -75,7 +76,9 @@ struct CountingRules final : MarkerGame {
     }
   }
 
+  std::uint32_t version = 2;
   MarkerGame previous;
+  const GameLogic* previous_rules = &previous;
   bool has_previous_rules = true;
   std::string_view divergent_function;
   mutable std::uint32_t call_count = 0;
@@ -91,6 +94,52 @@ TEST(Determinism, calls_every_function_of_the_newest_rules) {
     game.divergent_function = name;
     EXPECT_NE(check_determinism(game, scenario, 0).divergence, std::nullopt) << name;
   }
+}
+
+TEST(Determinism, calls_every_function_of_the_oldest_and_middle_rules) {
+  std::array<CountingRules, 3> chain;
+  chain[0].has_previous_rules = false;
+  for (std::uint32_t index = 1; index < chain.size(); ++index) {
+    chain[index].version = 2 + 2 * index;
+    chain[index].previous_rules = &chain[index - 1];
+  }
+  const Scenario scenario = create_plaza_scenario(1, 8, 5);
+  EXPECT_EQ(check_determinism(chain.back(), scenario, 0).divergence, std::nullopt);
+  for (CountingRules& rules : std::span(chain).first(2)) {
+    for (const char* name : {"handle_timer", "close_session", "apply_backend_command"}) {
+      rules.divergent_function = name;
+      EXPECT_NE(check_determinism(chain.back(), scenario, 0).divergence, std::nullopt) << rules.version << name;
+    }
+    rules.divergent_function = {};
+  }
+}
+
+TEST(Determinism, compare_reports_a_divergence_between_the_replicas_of_the_references_versions) {
+  const TemporaryDirectory directory;
+  ModifiedGame game;
+  const auto run_command = [&](const char* option) {
+    std::vector<std::string> arguments{"game",
+                                       "determinism",
+                                       "--duration=2",
+                                       option,
+                                       directory.get_path() / "checksums",
+                                       "--picture",
+                                       directory.get_path() / "difference.png"};
+    std::vector<char*> pointers;
+    pointers.reserve(arguments.size());
+    for (std::string& argument : arguments) {
+      pointers.push_back(argument.data());
+    }
+    return run_command_line(pointers.size(), pointers.data(), game);
+  };
+  ASSERT_EQ(run_command("--output"), 0);
+  game.profile.content_version_max = 2;
+  ASSERT_EQ(run_command("--compare"), 0);
+  // Only the twin's buffers are not zeroed, so the checksums still match.
+  game.frame_hook = [](const Scene& scene, ByteView previous, MutableByteView frame) {
+    frame.back() ^= scene.content_version == 1 ? previous.back() : 0;
+  };
+  EXPECT_EQ(run_command("--compare"), 1);
 }
 
 TEST(Determinism, compares_retained_rules_with_the_checksums_of_the_previous_build) {
