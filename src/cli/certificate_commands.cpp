@@ -1,3 +1,4 @@
+#include <ranges>
 #include <thread>
 
 #include <fmt/format.h>
@@ -17,29 +18,37 @@ namespace {
 /// Outlasts the reconnection of an edge that has read its renewed certificate.
 constexpr Duration edge_return_timeout = 10s;
 constexpr Duration discovery_interval = 100ms;
+/// Each round after the first reaches the edges that have returned during the previous one.
+constexpr int reload_round_count_max = 4;
 
 /// While certificates are expired, the logic nodes may have no heartbeats, so the directory's edges are unknown until
-/// they return by themselves.
-void wait_for_first_edge(const ClusterConfig& file_config) {
+/// they return by themselves. Returns the number of known edges once it has reached expected_count, or at the timeout.
+std::size_t wait_for_edges(const ClusterConfig& file_config, std::size_t expected_count) {
   const ClusterAdmin admin(file_config);
   const TimePoint deadline = std::chrono::steady_clock::now() + edge_return_timeout;
-  while (admin.discover_edges().edges.empty() && std::chrono::steady_clock::now() < deadline) {
+  while (true) {
+    const std::size_t edge_count = admin.discover_edges().edges.size();
+    if (edge_count >= expected_count || std::chrono::steady_clock::now() >= deadline) {
+      return edge_count;
+    }
     std::this_thread::sleep_for(discovery_interval);
   }
 }
 
 /// Throws AdminError unless every node that is not down reloads, and then has a certificate that is valid until
 /// expiry_min_unix_s and the same token keys.
-void reload_nodes(const ClusterConfig& file_config, std::int64_t expiry_min_unix_s, bool may_wait = true) {
+void reload_nodes(const ClusterConfig& file_config, std::int64_t expiry_min_unix_s, int round = 1) {
   const ClusterConfig config = ClusterAdmin(file_config).discover_edges();
   const ClusterAdmin admin(config);
   LogicReplies logic_replies = admin.query_logic_nodes(&AdminClient::reload_keys);
   EdgeReplies edge_replies = admin.query_edges(&AdminClient::reload_keys);
   admin.complete_replies(logic_replies, edge_replies);
-  if (may_wait && config.edges.empty() && !edge_replies.empty() &&
-      edge_replies.front().failure == QueryFailure::unavailable) {
-    wait_for_first_edge(file_config);
-    reload_nodes(file_config, expiry_min_unix_s, /*may_wait=*/false);
+  const std::size_t known_count = config.edges.size();
+  const std::size_t unknown_count = std::ranges::count(edge_replies | std::views::drop(known_count),
+                                                       QueryFailure::unavailable, &NodeReply<EdgeStatus>::failure);
+  if (unknown_count > 0 && round < reload_round_count_max &&
+      wait_for_edges(file_config, known_count + unknown_count) > known_count) {
+    reload_nodes(file_config, expiry_min_unix_s, round + 1);
     return;
   }
   std::vector<std::string> errors;

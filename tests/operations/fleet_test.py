@@ -38,6 +38,12 @@ class FleetTest(ProcessFixture):
                      for key, value in settings.items() if not flags}
         self.start_process(site_id, "edge", "--config", self.config_path, *flags, **variables)
 
+    def expire_certificate(self, role: str) -> None:
+        for arguments in (f"pkey -in {role}.key -pubout -out {role}.pub",
+                          f"x509 -new -subj /CN={role} -force_pubkey {role}.pub -days -1 -CA authority.pem "
+                          f"-CAkey authority.key -out {role}.pem"):
+            subprocess.run(["openssl", *arguments.split()], cwd=self.cluster_directory / "keys", check=True)
+
     def list_directory_ids(self) -> list[str]:
         return [site["id"] for site in self.get_node_status(1)["sites"]]
 
@@ -62,14 +68,25 @@ class FleetTest(ProcessFixture):
         # The restarted logic node has the edge in its directory, and no heartbeat.
         self.kill_processes(1, self.site_ids.pop())
         self.start_ready_nodes(1)
-        for arguments in ("pkey -in edge.key -pubout -out edge.pub",
-                          "x509 -new -subj /CN=edge -force_pubkey edge.pub -days -1 -CA authority.pem "
-                          "-CAkey authority.key -out edge.pem"):
-            subprocess.run(["openssl", *arguments.split()], cwd=self.cluster_directory / "keys", check=True)
+        self.expire_certificate("edge")
         self.start_edge_process("a")
         wait_until(lambda: "expired" in self.get_log_path("a").read_text())
         self.run_command("keys", "renew")
         self.wait_until_ready("a")
+
+    def test_a_renewal_awaits_a_returning_edge_beside_one_with_a_table(self) -> None:
+        self.site_ids = ["a"]
+        self.start_cluster([1, 2, 3])
+        self.start_edge("b")
+        wait_until(lambda: self.list_directory_ids() == ["a", "b"])
+        # Without a quorum, the lease of b stays valid and no node has its heartbeat.
+        self.kill_processes(1, 2, 3)
+        self.expire_certificate("logic")
+        for node_id in (1, 2, 3):
+            self.start_node(node_id)
+        wait_until(lambda: all("expired" in self.get_log_path(node_id).read_text() for node_id in (1, 2, 3)))
+        self.run_command("keys", "renew")
+        self.wait_until_ready("b")
 
     def test_rolling_upgrade_replaces_every_edge_three_times_under_new_ids(self) -> None:
         self.start_fleet()
