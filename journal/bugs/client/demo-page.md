@@ -12,7 +12,8 @@
 | Labels overlapped or were cut off at 320 px. | The map places each label where it is free, and small screens have their own layout. |
 
 **Still open.** A tap catches the creature of the cell 16 m ahead if it is within 45 degrees, which need not be the tapped one. Stored logs replay with that rule, and a new kind of input would
-make nodes of two releases diverge during an upgrade. So it needs a second rules version of the bundled game. The hint now states the rule.
+make nodes of two releases diverge during an upgrade. So it needs a second rules version of the bundled game.
+That would activate by itself with the last upgraded node, after which 0.6.0 halts, although a downgrade is promised until `format activate`. Rules cannot see the format. The hint now states the rule.
 
 **Tests.** `browser.Browser.tells_the_player_of_its_session_its_freezes_and_a_failed_login`, `measures_freezes_at_any_refresh_rate_and_omits_pauses`, and
 `OutageEventTest.an_application_that_asks_for_no_frame`.
