@@ -4,7 +4,7 @@
 
 | Symptom | Fix |
 | --- | --- |
-| "Max freeze" was 0 ms after a crash or an outage, since it counted only handovers. | The page measures every gap while it is visible. |
+| "Max freeze" was 0 ms after a crash or an outage, since it counted only handovers. | The page measures every gap while it is visible. At first it omitted the rest of one after a tab switch, which a later model's test showed (`continues_a_freeze_after_a_pause_of_the_page`). |
 | After its token's expiry it made no handover, and after a crash waited forever beside a green site. | It renews every minute and at `token_expired`, and offers Reconnect if that fails. The site is amber without frames. |
 | It had neither a visible id nor an account. | The server issues both, and the page shows them. |
 | "no refresh" and "undecodable frames" flashed after a hidden tab. | The page ignores the former. The client gives a display that resumes 800 ms before it names another reason. |
