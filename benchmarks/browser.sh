@@ -16,7 +16,7 @@ read_cpu_times() {
 
 read -r first_stolen_time first_total_time < <(read_cpu_times)
 status=0
-for suite in credentials recovery handover; do
+for suite in credentials recovery handover stereo page; do
   TWINRENDER_STRICT_LIMITS=1 tests/browser/run_test.sh "$PWD/build/release/bin/twinrender" "$suite" "${1:-.}" || status=1
 done
 read_cpu_times | awk -v stolen="$first_stolen_time" -v total="$first_total_time" \

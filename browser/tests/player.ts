@@ -8,7 +8,7 @@ import type { ClientEvent, ConnectOptions } from "../src/index.js";
 import { Cluster, type ClusterOptions } from "./cluster.js";
 import type { PagePlayer, PlayerRecord, Route } from "./page_player.js";
 import type { Position } from "./position.js";
-import { launchBrowser, openPage, waitUntil } from "./support.js";
+import { hasStrictLimits, launchBrowser, openPage, waitUntil } from "./support.js";
 
 /** The default of `twinrender drain`. */
 const drainTimeoutMs = 300_000;
@@ -127,6 +127,7 @@ export async function drainUntilHandover({ backend }: Cluster, player: Player, s
       if ((await player.countCompletedAttempts("handover_finished", startMs)) > 0) {
         return true;
       }
+      assert(!hasStrictLimits, `the player has left ${sourceId} by a recovery`);
       await backend.runCommand("drain", sourceId, "--cancel");
       await backend.runCommand("drain", destinationId);
       await player.waitForFrames(90, [sourceId]);

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import type { Cluster } from "./cluster.js";
 import { getFreezeMs } from "./freezes.js";
 import { createStationaryRoute, Player, startFixture } from "./player.js";
 import { hasStrictLimits, waitUntil } from "./support.js";
@@ -9,6 +10,8 @@ import { hasStrictLimits, waitUntil } from "./support.js";
 const origin = { eastM: 0, northM: 0 };
 const neighbor = { eastM: 150, northM: 0 };
 const link = { oneWayDelayMs: 15, lossRatio: 0.01 };
+/** Two refreshes. The link of an idle host is at most 10 ms late. */
+const hostStallMinMs = 33;
 
 function checkRecoveryTime(context: TestContext, recoveryMs: number): void {
   context.diagnostic(`recovery_ms=${recoveryMs.toFixed(0)}`);
@@ -16,15 +19,17 @@ function checkRecoveryTime(context: TestContext, recoveryMs: number): void {
 }
 
 /**
- * Returns the time from startMs until the first of 30 frames that come within 1 s. A busy host skips refreshes, so
- * without hasStrictLimits they may also come within 60 of the page's callbacks.
+ * Returns the time from startMs until the first of 30 frames that come within 1 s. A stalling host skips refreshes, so they
+ * may also come within 60 of the page's callbacks if the link, which no client can delay, has run late meanwhile.
  */
-async function measureResumption(player: Player, startMs: number): Promise<number> {
+async function measureResumption({ link }: Cluster, player: Player, startMs: number): Promise<number> {
+  link.latenessMaxMs = 0;
   await player.waitForFrames(120);
   const frames = (await player.finish()).frames.filter((frame) => frame.callTimeMs > startMs);
+  const hasHostStalled = !hasStrictLimits && link.latenessMaxMs >= hostStallMinMs;
   const firstFrame = frames.find((first, index) => {
     const { callTimeMs = Infinity, callIndex = Infinity } = frames[index + 29] ?? {};
-    return callTimeMs - first.callTimeMs < 1000 || (!hasStrictLimits && callIndex - first.callIndex < 60);
+    return callTimeMs - first.callTimeMs < 1000 || (hasHostStalled && callIndex - first.callIndex < 60);
   });
   return (firstFrame?.callTimeMs ?? Infinity) - startMs;
 }
@@ -69,7 +74,7 @@ test("resumes_after_a_radio_outage", async (context) => {
   await sleep(4000);
   const startMs = await player.getTimeMs();
   fixture.cluster.link.conditions = link;
-  checkRecoveryTime(context, await measureResumption(player, startMs));
+  checkRecoveryTime(context, await measureResumption(fixture.cluster, player, startMs));
 });
 
 test("resumes_when_a_hidden_tab_returns", async (context) => {
@@ -94,7 +99,7 @@ test("resumes_when_a_hidden_tab_returns", async (context) => {
     await session.send("Page.setWebLifecycleState", { state: "active" });
     const startMs = await player.getTimeMs();
     await tab.bringToFront();
-    checkRecoveryTime(context, await measureResumption(player, startMs));
+    checkRecoveryTime(context, await measureResumption(fixture.cluster, player, startMs));
   }
 });
 
