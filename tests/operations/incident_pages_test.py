@@ -6,7 +6,7 @@ import signal
 import time
 import unittest
 
-from cluster_fixture import wait_until
+from cluster_fixture import TIMEOUT_S, request_api, wait_until
 from page_fixture import PageFixture
 from process_fixture import ProcessFixture
 
@@ -113,14 +113,24 @@ class FailingEdgePagesTest(PageFixture, ProcessFixture):
 
     def test_dashboard_and_status_tell_drains_from_crashes(self) -> None:
         self.start_cluster([1])
-        self.open_page(self.start_dashboard()[1])
+        _, url = self.start_dashboard()
+        self.open_page(url)
         self.wait_for_service(self.start_players())
         self.wait_for_players("a")
         self.processes["a"].terminate()
+        self.processes["a"].wait(TIMEOUT_S)
+        exit_unix_s = time.time()
         self.wait_for_text("#error.warning", "Drained and exited: a.")
         self.wait_for_text("#sites td", "has drained and exited")
         self.assertIn("has drained and exited", self.run_command("status", expected_statuses=(1,)))
-        self.assertRegex(self.get_texts(".tile")[0], "now0.*up to 0 players")
+        tile = wait_until(lambda: re.search(r"now0.*up to (\d+) players", self.get_texts(".tile")[0]))
+        history = request_api(url, "api/cluster")["history"]
+        missing_counts = [sample["frozen_session_count"] + sample["lost_session_count"] for sample in history]
+        self.assertLessEqual(int(tile[1]), max(missing_counts))
+        for sample, missing_count in zip(history, missing_counts):
+            # Players do freeze while the host stalls an edge's feed.
+            self.assertTrue(missing_count == 0 or sample["has_unreachable_edge"], sample)
+            self.assertTrue(sample["lost_session_count"] == 0 or sample["unix_s"] < exit_unix_s, sample)
 
         self.start_command("drain", "b")
         self.wait_for_text("#error.failure", "Nobody can join")
