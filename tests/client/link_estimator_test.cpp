@@ -65,6 +65,41 @@ TEST_F(LinkEstimatorTest, the_capacity_outlasts_frames_without_pairs) {
   EXPECT_NEAR(get_kbit_per_s(estimator.update_estimate(departure_time)), 5000, 50);
 }
 
+class LossyLinkEstimatorTest : public LinkEstimatorTest {
+ protected:
+  /// Loses one datagram in every 100 ms.
+  const LinkEstimate& send_lossy_frames(Duration duration) {
+    for (auto count = duration / 100ms; count > 0; --count) {
+      estimator.record_losses(departure_time + delay, {.lost_count = 1}, 0);
+      send_frames(100ms, 5000);
+    }
+    return estimator.get_estimate();
+  }
+
+  void cause_brief_queue() {
+    send_frames(200ms, 500);
+    EXPECT_TRUE(send_frames(1s, 5000).has_recent_queue);
+  }
+};
+
+TEST_F(LossyLinkEstimatorTest, losses_behind_a_standing_queue_get_no_repairs_until_it_drains) {
+  send_frames(1s, 5000);
+  cause_brief_queue();
+  delay = 40ms;
+  EXPECT_TRUE(send_lossy_frames(3s).has_growing_queue);
+  EXPECT_LT(estimator.get_estimate().loss_share, lossy_loss_share);
+  EXPECT_FALSE(send_frames(1s, 5000, -40ms / ticks_per_second).has_growing_queue);
+}
+
+TEST_F(LossyLinkEstimatorTest, a_lossy_radio_keeps_its_repairs_after_a_queue_or_on_a_longer_path) {
+  send_frames(1s, 5000);
+  cause_brief_queue();
+  EXPECT_FALSE(send_lossy_frames(12s).has_growing_queue);
+  delay = 40ms;
+  EXPECT_FALSE(send_lossy_frames(3s).has_growing_queue);
+  EXPECT_GT(estimator.get_estimate().loss_share, lossy_loss_share);
+}
+
 TEST_F(LinkEstimatorTest, a_burst_counts_as_one_loss_and_an_outage_has_no_length) {
   estimator.record_losses(send_time, {.lost_count = 40}, 0);
   EXPECT_EQ(estimator.update_estimate(send_time).mean_burst_length, 1);

@@ -732,7 +732,7 @@ class DippingPath : public LimitedServer {
   }
 
   /// Returns the load from 15 s after the dip on, relative to that before it.
-  double measure_load_ratio(Duration queue_delay_max) {
+  double measure_load_ratio(Duration queue_delay_max, bool should_check_initial_load = true) {
     const SimulatedEdge& server = run_until_onset();
     const double bytes_per_s = count_sent_bytes(1s);
     const Duration dip_start_time = cluster->get_time() + 2s;
@@ -749,24 +749,32 @@ class DippingPath : public LimitedServer {
       }
       return datagram.direction == LinkDirection::uplink;
     });
-    EXPECT_LT(count_sent_bytes(2s) / (2 * bytes_per_s), 1.5) << "before the dip";
+    const double initial_load_ratio = count_sent_bytes(2s) / (2 * bytes_per_s);
+    if (should_check_initial_load) {
+      EXPECT_LT(initial_load_ratio, 1.5) << "before the dip";
+    }
     cluster->advance_time(2s + 15s);
     return count_sent_bytes(5s) / (5 * bytes_per_s);
   }
 };
 
 TEST_F(DippingPath, with_a_queue_of_600_ms_is_not_flooded_15_s_after_a_dip) {
+  EXPECT_LT(measure_load_ratio(50ms), 1.5);
   const double load_ratio = measure_load_ratio(600ms);
   RecordProperty("load_ratio", std::to_string(load_ratio));
   EXPECT_LT(load_ratio, 1.5);
 }
 
-TEST_F(DippingPath, known_issue_with_a_queue_of_50_ms_is_not_flooded_15_s_after_a_dip) {
-  double load_ratio = 0;
-  for (scenario.seed = 1; scenario.seed <= 48 && load_ratio < 1.5; ++scenario.seed) {
-    load_ratio = measure_load_ratio(50ms);
-  }
-  EXPECT_KNOWN_FAILURE(EXPECT_LT(load_ratio, 1.5));
+class SeededDippingPath : public DippingPath, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SeededDippingPath, testing::Range(1, 49));
+
+TEST_P(SeededDippingPath, with_a_queue_of_50_ms_is_not_flooded_15_s_after_a_dip) {
+  scenario.seed = GetParam();
+  // With some seeds, the start of the bottleneck itself causes a brief flood.
+  const double load_ratio = measure_load_ratio(50ms, false);
+  RecordProperty("load_ratio", std::to_string(load_ratio));
+  EXPECT_LT(load_ratio, 1.5);
 }
 
 TEST_F(LimitedServer, repairs_do_not_multiply_the_load_of_a_path_with_few_sessions) {

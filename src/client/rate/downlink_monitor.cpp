@@ -21,7 +21,8 @@ ShardArrival DownlinkMonitor::record_shard(TimePoint now, std::uint64_t packet_n
       .packet_size = size,
       .excess_delay = delay - delay_->get_path_delay(),
       .is_delay_rising = is_delay_rising,
-      .pairs = record_packet({now, static_cast<std::uint32_t>(packet_number), shard.send_time_ms, size})};
+      .pairs = record_packet({now, static_cast<std::uint32_t>(packet_number), shard.send_time_ms, size}),
+      .standing_delay = delay_->get_standing_delay()};
   if (shard.tick > newest_tick_ && shard.payload_size > 0 && !shard.data.empty()) {
     newest_tick_ = shard.tick;
     arrival.data_shard_count = (shard.payload_size - 1) / shard.data.size() + 1;

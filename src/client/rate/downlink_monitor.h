@@ -30,6 +30,7 @@ struct ShardArrival {
   std::size_t data_shard_count = 0;
   /// An earlier datagram is missing, and no later one has arrived.
   bool follows_loss = false;
+  Duration standing_delay{};  ///< See OneWayDelay::get_standing_delay().
 };
 
 /// Measures one stream's one-way delay from the send times of its shards. The offset between the clocks cancels out.

@@ -22,6 +22,7 @@ double get_weight(Duration age) {
 
 void LinkEstimator::record_shard(TimePoint now, const ShardArrival& arrival) {
   estimate_.excess_delay = arrival.excess_delay;
+  standing_delay_ = arrival.standing_delay;
   sample_.delivered_size += static_cast<double>(arrival.packet_size);
   queue_growth_time_ = arrival.is_delay_rising ? now : queue_growth_time_;
   update_queue(arrival, now - std::exchange(arrival_time_, now));
@@ -115,8 +116,11 @@ void LinkEstimator::complete_sample(TimePoint now) {
   if (sample_.interval < queue_drain_time / 2) {
     return;
   }
-  if (estimate_.has_recent_queue) {
-    sample_.losses = {};
+  // The measured capacity of a link with queues may be shared, so it does not bound the repairs of all its sessions.
+  // A loss behind a standing queue is that queue's overflow, which they would sustain.
+  if (estimate_.has_recent_queue && std::exchange(sample_.losses, {}).lost_count > 0 && standing_delay_ > tick_period) {
+    queue_growth_time_ = now;
+    discard_losses();
   }
   controller_.record_sample(std::exchange(sample_, {}), CongestionController::demand_hold_time_max);
   sample_start_time_ = now;

@@ -20,7 +20,7 @@ struct LinkEstimate {
   bool has_overflowed = false;
   /// Such a link delays frames more often than it loses them.
   bool has_recent_queue = false;
-  /// A queue has just grown, whichever flows have filled it.
+  /// A queue has just grown, or is full, whichever flows have filled it.
   bool has_growing_queue = false;
   /// How long a link with a recent queue has delivered nothing, or 0.
   Duration silence_time{};
@@ -117,6 +117,7 @@ class LinkEstimator {
   double pair_ns_per_byte_ = 0;  ///< Of capacity_ if that is significant, and otherwise 0.
   TimePoint queue_end_time_ = distant_past;
   TimePoint queue_growth_time_ = distant_past;
+  Duration standing_delay_{};  ///< Of the latest shard.
   WindowedExtremum<double, std::greater<>> frame_size_max_{10s};
   double loss_weight_ = 0;  ///< The sum of the weights of the samples in LinkEstimate::loss_share.
   TimePoint loss_time_ = distant_past;

@@ -12,6 +12,7 @@ constexpr Duration window = 60ms;
 OneWayDelay::OneWayDelay(TimePoint send_time, Duration path_delay)
     : path_delay_(path_delay), window_start_time_(send_time) {
   window_delays_.fill(path_delay);
+  base_delay_.add_sample(send_time, path_delay);
 }
 
 bool OneWayDelay::add_sample(TimePoint send_time, Duration delay) {
@@ -29,7 +30,12 @@ bool OneWayDelay::add_sample(TimePoint send_time, Duration delay) {
   }
   window_delays_[0] = std::min(window_delays_[0], delay);
   path_delay_ = std::min(path_delay_, delay);
+  base_delay_.add_sample(send_time, delay);
   return is_rising;
+}
+
+Duration OneWayDelay::get_standing_delay() const {
+  return std::ranges::min(window_delays_) - base_delay_.get_value();
 }
 
 }  // namespace twinrender

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "protocol/time.h"
+#include "protocol/windowed_extremum.h"
 
 namespace twinrender {
 
@@ -21,12 +21,16 @@ class OneWayDelay {
   /// all.
   bool add_sample(TimePoint send_time, Duration delay);
   [[nodiscard]] Duration get_path_delay() const { return path_delay_; }
+  /// Returns by how much every delay of the last windows has exceeded the least of the last 10 to 20 s. A full queue
+  /// has a constant delay too, so get_path_delay() includes it.
+  [[nodiscard]] Duration get_standing_delay() const;
 
  private:
   Duration path_delay_;
   /// The least delays of the datagrams that were sent in each window, from the current one backwards.
   std::array<Duration, 4> window_delays_{};
   TimePoint window_start_time_;
+  WindowedMinimum<Duration> base_delay_{10s};
 };
 
 }  // namespace twinrender
