@@ -44,9 +44,7 @@ class ShardPacer {
     const ByteView data = std::exchange(shard.data, {});
     shards_.insert(std::ranges::upper_bound(shards_, shard.tick, {}, get_tick), {shard, {data.begin(), data.end()}});
     queued_size_ += data.size() + packet_overhead_size;
-    pushed_size_ =
-        (std::exchange(pushed_tick_, shard.tick) == shard.tick ? pushed_size_ : 0) + data.size() + packet_overhead_size;
-    frame_size_max_ = std::max(frame_size_max_, pushed_size_);
+    record_pushed_size(shard.tick, data.size() + packet_overhead_size);
     const Duration drain_time = kbit_per_s_ == 0 ? tick_period * 3 / 4 : wait_time_max;
     drain_bytes_per_s_ = std::max(drain_bytes_per_s_, static_cast<double>(queued_size_) / to_seconds(drain_time));
   }
@@ -76,7 +74,7 @@ class ShardPacer {
     std::vector<QueuedShard> burst(std::make_move_iterator(shards_.begin()), std::make_move_iterator(end));
     shards_.erase(shards_.begin(), end);
     drain_bytes_per_s_ = shards_.empty() ? 0 : drain_bytes_per_s_;
-    frame_size_max_ = shards_.empty() ? 0 : frame_size_max_;
+    frame_sizes_ = shards_.empty() ? FrameSizes{} : frame_sizes_;
     backlog_burst_time_ = shards_.empty() ? std::nullopt : std::optional(now);
     has_waiting_shards_ = kbit_per_s_ > 0 && !shards_.empty();
     return burst;
@@ -88,7 +86,25 @@ class ShardPacer {
   /// A longer backlog exceeds the rate, and so moves to the link, where the client measures it.
   static constexpr Duration wait_time_max = 100ms;
 
+  /// Of the frames that were pushed since the queue was empty.
+  struct FrameSizes {
+    std::size_t largest = 0;
+    std::size_t second_largest = 0;
+    std::size_t largest_before_pushed_tick = 0;
+  };
+
   static Tick get_tick(const QueuedShard& shard) { return shard.header.tick; }
+
+  void record_pushed_size(Tick tick, std::size_t size) {
+    if (std::exchange(pushed_tick_, tick) != tick) {
+      pushed_size_ = 0;
+      frame_sizes_.largest_before_pushed_tick = frame_sizes_.largest;
+    }
+    pushed_size_ += size;
+    frame_sizes_.largest = std::max(frame_sizes_.largest, pushed_size_);
+    frame_sizes_.second_largest =
+        std::max(frame_sizes_.second_largest, std::min(pushed_size_, frame_sizes_.largest_before_pushed_tick));
+  }
 
   /// A backlog or a busy worker raises the rate's allowance beyond a whole frame. A burst needs no more than keeps up
   /// with one frame per tick, plus half a poll interval's worth to catch up.
@@ -96,10 +112,15 @@ class ShardPacer {
     const Duration elapsed_time =
         backlog_burst_time_ ? std::max(now - *backlog_burst_time_, Duration{}) : poll_interval_;
     const double poll_ratio = std::min(to_seconds(elapsed_time) / to_seconds(poll_interval_), 1.0);
+    const double timely_tick_count = poll_ratio * 1.5 * to_seconds(poll_interval_) * ticks_per_second;
     const double tick_count =
         (to_seconds(elapsed_time) + poll_ratio * to_seconds(poll_interval_) / 2) * ticks_per_second;
-    return std::max(poll_ratio * unlimited_burst_shard_count * datagram_size_max,
-                    tick_count * static_cast<double>(frame_size_max_));
+    const double timely_size = timely_tick_count * static_cast<double>(frame_sizes_.largest);
+    // One large frame is no rate to keep up with after a late poll. Only its remainder must leave within a tick.
+    const double size_per_tick = std::max(static_cast<double>(frame_sizes_.second_largest),
+                                          static_cast<double>(frame_sizes_.largest) - timely_size);
+    return std::max(
+        {poll_ratio * unlimited_burst_shard_count * datagram_size_max, timely_size, tick_count * size_per_tick});
   }
 
   Duration poll_interval_;
@@ -109,7 +130,7 @@ class ShardPacer {
   /// The tick of the last pushed shard, and the size of its consecutive ones.
   Tick pushed_tick_ = 0;
   std::size_t pushed_size_ = 0;
-  std::size_t frame_size_max_ = 0;               ///< The largest pushed_size_ since the queue was empty.
+  FrameSizes frame_sizes_;
   std::optional<TimePoint> backlog_burst_time_;  ///< Of the last burst, unless it has emptied the queue.
   bool has_waiting_shards_ = false;              ///< The rate held some back from the last burst.
   /// The rate that drains the largest backlog since the queue was empty in time.

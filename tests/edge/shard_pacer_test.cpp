@@ -44,6 +44,24 @@ TEST_F(ShardPacerTest, keeps_the_rate_if_the_worker_polls_once_per_tick) {
   EXPECT_LE(pacer.take_burst(now + 1s).size(), 19U);
 }
 
+TEST_F(ShardPacerTest, a_late_poll_does_not_keep_up_with_one_large_frame_per_tick) {
+  push_shards(1, 300);
+  push_shards(2, 500);
+  push_shards(3, 300);
+  EXPECT_LT(pacer.take_burst(now).size(), 200U);
+  EXPECT_LT(pacer.take_burst(now + tick_period / 2).size(), 220U);
+}
+
+TEST_F(ShardPacerTest, a_worker_that_polls_once_per_tick_keeps_up_with_frames_that_have_grown) {
+  pacer.set_rate(400'000);
+  for (Tick tick = 1; tick <= 20; ++tick, now += tick_period) {
+    std::ignore = pacer.take_burst(now);
+    EXPECT_FALSE(pacer.has_shard(tick - 1)) << "tick=" << tick;
+    push_shards(tick, tick < 10 ? 100 : 500);
+    std::ignore = pacer.take_burst(now);
+  }
+}
+
 TEST_F(ShardPacerTest, holds_no_shard_for_more_than_100_ms_at_any_rate) {
   pacer.set_rate(1);
   push_shards(1, 100);

@@ -9,4 +9,8 @@ frame's first burst. The simulator delayed them alike. The pacer also credited t
 to what keeps up with one frame per tick, plus half a poll interval's worth. The original test passes again. The limit alone left 1.4
 frames.
 
-**Remains.** With one of ten seeds, frames grow from 60 to 350 kB, and a burst of 274 kB is 1.1 times their mean.
+**A second cause.** With one of ten seeds, a poll came 8.5 ms after the last, just behind a frame of 460 kB among others of 300. The limit kept up with that one frame's size
+per tick, so the burst was 1.18 times the mean frame. After a late poll it now follows the second largest frame, or the remainder of the largest. The bursts of seeds 1 to 40
+with such frames are at most 0.86 of the mean. A worker that polls once per tick finishes each frame in the same poll as before, with frames that grow fivefold for one tick or for good.
+
+**Tests.** `InterStream.paces_frames_of_several_erasure_blocks_with_any_seed`, as it was first written, and `ShardPacerTest.a_late_poll_*`.
