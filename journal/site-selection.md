@@ -192,3 +192,23 @@ A drift is often straight for a few seconds, hence the least duration. On seeds 
 Half of the riders who stop on a boundary with 15 m and 5 s repeat, since the evidence of travel lasts 30 s and the drift has a speed. Ending it once a player has stayed
 within 30 m for 10 s, 45 m for 15 s or 55 m for 20 s left 8%, 8% and 18%. It also ended it at a shuttle's reversal, and made 5.8%, 6.2% and 5.3% of their handovers overdue
 instead of 3.4% (seed 7). None is in use.
+
+## A test of the mean velocity
+
+The corridor of 6 m fails with a correlated error of 5 m. A t-test replaces it: the steps of the track, 2 s each, give a diffusion, and the distance must exceed six standard deviations
+of a random walk with it. The overdue share is that of the street at 3 m/s with 5 m and 5 s. Repeats are per 24,000 players with 15 m and 5 to 60 s, who stand or who circle at 20 m.
+
+| Evidence of travel | Overdue | Repeats: standing | Circling |
+| --- | --- | --- | --- |
+| The corridor | 31% | 0 | 1 to 3 |
+| 75 m, diffusion under 8 m²/s | 9% | 0 | 24 |
+| The same with 60 m | 8% | 15 | 144 |
+| 75 m, diffusion under 8 m²/s, and current evidence needs no significant speed | 2 to 3% | 0 | 17 |
+| 80 m, six standard deviations, no significant speed | 2 to 5% | 0 to 1 | 4 to 18 |
+| The same with a diffusion under 10 m²/s (chosen) | 2 to 3% | 0 | 12 to 18 |
+
+The second and third rows are scaled from 8,000 players. **Wrong guess:** I lowered the distance, but the floor of 8% came from the filter's speed, which is often insignificant at 3 m/s.
+Seeds 1 to 4 and 7 took part in the choice.
+
+Walkers with 15 m remain at 6 to 7% overdue with 5 s, against 2% without the assumed drift. A walk of 30 s is 42 m, or two standard deviations of the drift, so the track does not tell them from those who stand.
+A margin that is 10 or 20 m wider gave 5.5% and 5.9%, and raised the 9% at 60 s to 14% and 24%.

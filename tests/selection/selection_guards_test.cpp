@@ -88,12 +88,14 @@ TEST(SelectionGuardsTest, runners_and_cyclists_among_sites_60_m_apart_are_not_ov
   }
 }
 
-// See docs/known-issues.md.
-TEST(KnownIssue, runners_among_sites_60_m_apart_are_not_overdue_with_5_m_of_correlated_error) {
-  const Scenario scenario = add_correlation(make_street_scenario(3, 5), 5);
-  EXPECT_KNOWN_FAILURE(EXPECT_LE(play_scenario(scenario).get_overdue_percent(), 5));
+TEST(SelectionGuardsTest, runners_among_sites_60_m_apart_are_not_overdue_with_5_m_of_correlated_error) {
+  for (const double speed : {3.0, 3.5, 4.4, 6.0}) {
+    const Scenario scenario = add_correlation(make_street_scenario(speed, 5), 5);
+    EXPECT_LE(play_scenario(scenario).get_overdue_percent(), 5) << "speed=" << speed;
+  }
 }
 
+// See docs/known-issues.md.
 TEST(KnownIssue, riders_who_stop_on_a_boundary_hand_over_at_most_once_in_30_s_with_15_m_of_correlated_error) {
   Scenario scenario = add_correlation(make_empty_scenario(15, 7), 5);
   add_site(scenario, {});

@@ -10,4 +10,7 @@
 
 **Test.** `SelectionGuardsTest.runners_and_cyclists_among_sites_60_m_apart_are_not_overdue_with_a_precise_receiver`.
 
-**Open.** A correlated error of 5 m bends the track too much, and riders who stop on a boundary still count as riders for 30 s.
+**A second fix.** A correlated error of 5 m bent the track too much, so up to 31% stayed overdue. [A test of the mean velocity](../../site-selection.md#a-test-of-the-mean-velocity) replaced the
+corridor. `SelectionGuardsTest.runners_among_sites_60_m_apart_are_not_overdue_with_5_m_of_correlated_error` shows it.
+
+**Open.** Riders who stop on a boundary still count as riders for 30 s.
