@@ -41,6 +41,8 @@ bool FreezeClassifier::record_refresh(TimePoint display_time, const Stream* sour
   }
   if (display_time - std::exchange(display_time_, display_time) > recovery_deadline && previous_tick != 0) {
     resume_time_ = display_time;
+    // The pause prolongs a freeze in which it has begun, but does not replace a cause that is already known.
+    evidence_.follows_pause |= is_frozen_ && get_freeze().cause == FreezeCause::network;
   }
   const Tick due_tick = timeline_.get_due_tick(display_time);
   const Tick previous_due_tick = std::exchange(due_tick_, due_tick);

@@ -100,6 +100,18 @@ TEST_F(ReportedFreezes, a_suspension_is_neither_a_failed_edge_nor_a_recovery) {
   EXPECT_EQ(events[1].report.attempt.value().kind, AttemptKind::recovery);
 }
 
+TEST_F(ReportedFreezes, a_suspension_during_a_radio_outage_is_no_failed_edge) {
+  cluster.advance_time(3s);
+  take_missed_counts(cluster);
+  cluster.set_datagram_filter(
+      [](const RadioDatagram& datagram) { return datagram.direction == LinkDirection::uplink; });
+  cluster.advance_time(220ms);
+  cluster.get_player("p1").suspend(8s);
+  cluster.set_datagram_filter(nullptr);
+  cluster.advance_time(12s);
+  EXPECT_THAT(take_missed_counts(cluster), ElementsAre(Pair("client_late", testing::_)));
+}
+
 /// Returns the timeline's longest freeze of a player at a healthy edge. The fault lasts for duration.
 nlohmann::json describe_longest_freeze(const std::function<void(SimulatedCluster&)>& start_fault, Duration duration,
                                        Duration refresh_interval = tick_period) {
