@@ -215,16 +215,25 @@ TEST_F(SlowFirstFrameTest, a_join_replaces_a_hung_renderer_of_the_only_edge_with
   EXPECT_EQ(count_admissions(), 2U);
 }
 
-TEST_F(SlowFirstFrameTest, known_issue_a_join_leaves_two_hung_renderers_within_2_s) {
+TEST_F(SlowFirstFrameTest, a_join_that_has_waited_for_the_only_edge_replaces_its_hung_renderer) {
+  start_join(1);
+  cluster->set_datagram_filter([](const RadioDatagram& /*datagram*/) { return false; });
+  cluster->advance_time(3s);
+  cluster->set_datagram_filter(nullptr);
+  next_step_times[RendererStep::frame] = 1h;
+  ASSERT_TRUE(cluster->run_until([&] { return count_admissions() == 1; }, 2s));
+  EXPECT_TRUE(cluster->run_until_served_by("p1", "s1", 2s));
+  EXPECT_EQ(count_admissions(), 2U);
+}
+
+TEST_F(SlowFirstFrameTest, a_join_leaves_two_hung_renderers_within_2_s) {
   start_join(2);
   for (const std::uint64_t admission_count : {1U, 2U}) {
     ASSERT_TRUE(cluster->run_until([&] { return count_admissions() == admission_count; }, 1s));
     next_step_times[RendererStep::frame] = 1h;
   }
   const auto has_joined = [&] { return !cluster->get_player("p1").get_status().serving_site_id.empty(); };
-  const bool has_joined_in_time = cluster->run_until(has_joined, 1700ms);
-  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(has_joined_in_time));
-  EXPECT_TRUE(cluster->run_until(has_joined, 3s));
+  EXPECT_TRUE(cluster->run_until(has_joined, 1700ms));
 }
 
 TEST_F(SlowFirstFrameTest, known_issue_a_recovery_awaits_one_of_1200_ms_within_2_s_after_a_fast_join) {
@@ -234,6 +243,19 @@ TEST_F(SlowFirstFrameTest, known_issue_a_recovery_awaits_one_of_1200_ms_within_2
   crash_serving_edge();
   const bool has_recovered = run_until_switch(1200ms, 2s);
   EXPECT_KNOWN_FAILURE(EXPECT_TRUE(has_recovered));
+}
+
+TEST_F(SlowFirstFrameTest, known_issue_a_recovery_leaves_a_hung_renderer_within_2_s_after_a_join_of_1750_ms) {
+  start_join(4);
+  ASSERT_TRUE(run_until_switch(1750ms, 5s));
+  cluster->advance_time(500ms);
+  const std::string site_id(cluster->get_player("p1").get_status().serving_site_id);
+  crash_serving_edge();
+  next_step_times[RendererStep::frame] = 1h;
+  const auto has_recovered = [&] { return cluster->get_player("p1").get_status().serving_site_id != site_id; };
+  const bool has_recovered_in_time = cluster->run_until(has_recovered, 2s);
+  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(has_recovered_in_time));
+  EXPECT_TRUE(cluster->run_until(has_recovered, 500ms));
 }
 
 TEST_F(SlowFirstFrameTest, known_issue_a_join_awaits_one_of_1750_ms_within_2_s) {

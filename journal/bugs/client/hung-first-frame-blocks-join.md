@@ -12,5 +12,5 @@
 
 **Cost.** On the only edge, a game whose first frame takes over 1.6 s spends one needless attempt of that length in each join.
 
-**Open.** A second hung renderer looks like a slow game until the 2 s have passed, so it is left after 4 s. A wait of 2 s would add 2 s to each join of a game
-with slower first frames. A recovery after a fast join cannot tell neighbors that are all slow from hung ones either, and takes 2.8 s with first frames of 1.2 s.
+**Open.** A second hung renderer of the only edge is awaited until its attempt times out. A recovery after a fast join cannot tell neighbors that are all slow from hung ones,
+and takes 2.8 s with first frames of 1.2 s.

@@ -22,6 +22,8 @@ constexpr int slow_first_frame_count_max = 3;
 /// How long a join awaits a first frame before it asks the same server again. Two handshakes and an ordinary first
 /// frame fit into the rest of recovery_deadline.
 constexpr Duration unknown_first_frame_timeout = recovery_deadline - 400ms;
+/// The same after a join has left one first frame, whose attempt has used a further part of recovery_deadline.
+constexpr Duration second_first_frame_timeout = unknown_first_frame_timeout - 200ms;
 /// A queue on the radio passes a frame of either stream now and then, but not this many of one and none of the other.
 constexpr int starvation_frame_count_min = 4;
 constexpr Duration matching_timeout = get_tick_duration(180);
@@ -505,8 +507,10 @@ const Candidate* AttemptStateMachine::find_faster_destination(TimePoint now) {
   }
   // A renderer that hangs in its first frame is left for another of its own server, if none else has been found.
   const Duration repeat_delay = first_frame_duration_ ? recovery_deadline / 2 : unknown_first_frame_timeout;
-  const bool may_repeat = now - repeat_delay > attempt_->warm_up_time && search_->is_last_attempt_due(now) &&
-                          !search_->is_last_attempt_due(attempt_->start_time);
+  // An attempt that starts late is that repeat, unless the search has spent its time on something else.
+  const bool is_repeat = slow_first_frame_count_ > 0 && search_->is_last_attempt_due(attempt_->start_time);
+  const bool may_repeat =
+      now - repeat_delay > attempt_->warm_up_time && search_->is_last_attempt_due(now) && !is_repeat;
   return search_->find_faster_server(now,
                                      may_repeat ? std::string_view{} : std::string_view(attempt_->destination.site.id),
                                      ready_delay, attempt_->start_time, get_search_criteria(now));
@@ -516,8 +520,10 @@ Duration AttemptStateMachine::get_first_frame_wait() const {
   // A first frame may be as slow on every server, so each one that has been left quadruples the wait for the next.
   const auto get_backoff = [](int count) { return load_delay_tolerance * (1 << (2 * count)); };
   if (!first_frame_duration_) {
-    // Two slow first frames are likelier those of a slow game than of two hung renderers.
-    return slow_first_frame_count_ > 0 ? get_backoff(std::max(slow_first_frame_count_, 2)) : Duration{};
+    // The second may be that of a slow game or of another hung renderer, and this wait meets the deadline with both.
+    return slow_first_frame_count_ > 1    ? get_backoff(slow_first_frame_count_)
+           : slow_first_frame_count_ == 1 ? second_first_frame_timeout
+                                          : Duration{};
   }
   const Duration expected_wait = *first_frame_duration_ + load_delay_tolerance;
   if (slow_first_frame_count_ > 0) {
