@@ -95,3 +95,5 @@ playout delay. They keep their wait, since the guard has no room.
 - **Short blackouts are learned more slowly.** That is [fixed](bugs/client/short-blackouts-taken-for-chance-losses.md).
 - **A lossy uplink no longer moves players.** With 85% loss to one site, the view error's p99 rose from 8° to 17°. The cause is that 30 unrequested ticks never look silent.
   Over six seeds, 12 ticks gave 11° with 97 missed refreshes and 4 ungated switches per run, and 30 gave 18° with 14 and 0.3.
+  A later attempt took a source for silent once its statuses had confirmed no update for a timeout. One seed gave 15° with 200 ms, 13° with 100, 8° with 60 and 6.5° with 30, against 20° without it and a goal of 4°.
+  Each update that arrives cancels the hedge. It was not kept. A fix needs the uplink's loss ratio as a reason for a handover, and a twin that shows whether the radio is the cause.
