@@ -731,10 +731,10 @@ class DippingPath : public LimitedServer {
     add_players(scenario, 12, 0, 0);
   }
 
-  /// Returns the load from 15 s after the dip on, relative to that before it.
-  double measure_load_ratio(Duration queue_delay_max, bool should_check_initial_load = true) {
+  /// Returns the load of the 2 s behind the bottleneck before its dip, relative to that without the bottleneck.
+  double start_bottleneck(Duration queue_delay_max) {
     const SimulatedEdge& server = run_until_onset();
-    const double bytes_per_s = count_sent_bytes(1s);
+    bytes_per_s = count_sent_bytes(1s);
     const Duration dip_start_time = cluster->get_time() + 2s;
     cluster->set_datagram_filter([=, this, &server, busy_end_time = Duration{}](const RadioDatagram& datagram) mutable {
       const Duration start_time = std::max(busy_end_time, cluster->get_time());
@@ -749,13 +749,21 @@ class DippingPath : public LimitedServer {
       }
       return datagram.direction == LinkDirection::uplink;
     });
-    const double initial_load_ratio = count_sent_bytes(2s) / (2 * bytes_per_s);
-    if (should_check_initial_load) {
-      EXPECT_LT(initial_load_ratio, 1.5) << "before the dip";
-    }
+    return count_sent_bytes(2s) / (2 * bytes_per_s);
+  }
+
+  /// Returns the load from 15 s after the dip on, relative to that without the bottleneck.
+  double measure_load_ratio_after_dip() {
     cluster->advance_time(2s + 15s);
     return count_sent_bytes(5s) / (5 * bytes_per_s);
   }
+
+  double measure_load_ratio(Duration queue_delay_max) {
+    EXPECT_LT(start_bottleneck(queue_delay_max), 1.5) << "before the dip";
+    return measure_load_ratio_after_dip();
+  }
+
+  double bytes_per_s = 0;
 };
 
 TEST_F(DippingPath, with_a_queue_of_600_ms_is_not_flooded_15_s_after_a_dip) {
@@ -765,14 +773,30 @@ TEST_F(DippingPath, with_a_queue_of_600_ms_is_not_flooded_15_s_after_a_dip) {
   EXPECT_LT(load_ratio, 1.5);
 }
 
+TEST_F(DippingPath, is_flooded_before_its_dip_with_at_most_two_seeds) {
+  int flooded_count = 0;
+  for (scenario.seed = 1; scenario.seed <= 48; ++scenario.seed) {
+    flooded_count += start_bottleneck(50ms) < 1.5 ? 0 : 1;
+  }
+  EXPECT_LE(flooded_count, 2);
+}
+
+TEST_F(DippingPath, known_issue_is_not_flooded_before_its_dip_with_any_seed) {
+  double load_ratio = 0;
+  for (scenario.seed = 1; scenario.seed <= 300 && load_ratio < 1.5; ++scenario.seed) {
+    load_ratio = start_bottleneck(50ms);
+  }
+  EXPECT_KNOWN_FAILURE(EXPECT_LT(load_ratio, 1.5));
+}
+
 class SeededDippingPath : public DippingPath, public testing::WithParamInterface<int> {};
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SeededDippingPath, testing::Range(1, 49));
 
 TEST_P(SeededDippingPath, with_a_queue_of_50_ms_is_not_flooded_15_s_after_a_dip) {
   scenario.seed = GetParam();
-  // With some seeds, the start of the bottleneck itself causes a brief flood.
-  const double load_ratio = measure_load_ratio(50ms, false);
+  start_bottleneck(50ms);
+  const double load_ratio = measure_load_ratio_after_dip();
   RecordProperty("load_ratio", std::to_string(load_ratio));
   EXPECT_LT(load_ratio, 1.5);
 }

@@ -179,9 +179,17 @@ TEST(InterStream, a_worker_that_reads_its_socket_late_still_resends_a_lost_refer
   EXPECT_GT(statistics.retransmitted_frame_count, statistics.rendered_frame_count / 100);
 }
 
-/// Streams frames of several erasure blocks, and returns the largest burst in mean frame sizes. Returns nothing if the
-/// seed's scene has smaller frames.
-std::optional<double> measure_largest_burst(std::uint64_t seed) {
+/// In bytes.
+struct BurstSizes {
+  std::size_t largest_burst = 0;
+  std::size_t mean_frame = 0;
+  std::size_t first_frame = 0;
+};
+
+constexpr std::size_t large_frame_size = 2 * block_data_shard_count_max * shard_size_max;
+
+/// Streams frames of several erasure blocks. The scenes of some seeds also have many smaller ones.
+BurstSizes measure_bursts(std::uint64_t seed) {
   Scenario scenario = create_video_riders(1, "inter");
   scenario.seed = seed;
   scenario.frame_scale = 10;
@@ -196,25 +204,47 @@ std::optional<double> measure_largest_burst(std::uint64_t seed) {
     return true;
   });
   EXPECT_TRUE(cluster.run_until([&] { return cluster.get_player_counters().frame_count == 30; }, 2s));
-  const std::size_t frame_size = total_size / cluster.get_site("s1").get_statistics().rendered_frame_count;
-  const std::size_t burst_size = std::ranges::max(std::views::values(sizes_by_time));
-  EXPECT_EQ(cluster.evaluate_run().violations.get_entry(Promise::frames).count, 0);
-  if (frame_size <= 2 * block_data_shard_count_max * shard_size_max) {
-    return std::nullopt;
+  BurstSizes sizes{std::ranges::max(std::views::values(sizes_by_time)),
+                   total_size / cluster.get_site("s1").get_statistics().rendered_frame_count};
+  const auto first_burst =
+      std::ranges::find_if(sizes_by_time, [](const auto& burst) { return burst.second > 10 * datagram_size_max; });
+  // The pacer sends a frame within three quarters of a tick.
+  for (auto burst = first_burst;
+       burst != sizes_by_time.end() && burst->first < first_burst->first + tick_period * 3 / 4; ++burst) {
+    sizes.first_frame += burst->second;
   }
-  return static_cast<double>(burst_size) / static_cast<double>(frame_size);
+  EXPECT_EQ(cluster.evaluate_run().violations.get_entry(Promise::frames).count, 0);
+  return sizes;
 }
 
 TEST(InterStream, paces_frames_of_several_erasure_blocks) {
-  EXPECT_LT(measure_largest_burst(1).value(), 1);
+  const BurstSizes sizes = measure_bursts(1);
+  EXPECT_GT(sizes.mean_frame, large_frame_size);
+  EXPECT_LT(sizes.largest_burst, sizes.mean_frame);
+}
+
+TEST(InterStream, sends_no_burst_of_the_size_of_the_first_frame_with_any_seed) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    const BurstSizes sizes = measure_bursts(seed);
+    EXPECT_GT(sizes.first_frame, large_frame_size) << "seed=" << seed;
+    EXPECT_LT(sizes.largest_burst, sizes.first_frame) << "seed=" << seed;
+  }
 }
 
 TEST(InterStream, paces_frames_of_several_erasure_blocks_with_any_seed) {
-  double burst_ratio = 0;
-  for (std::uint64_t seed = 2; seed <= 10 && burst_ratio < 1; ++seed) {
-    burst_ratio = measure_largest_burst(seed).value_or(0);
+  for (std::uint64_t seed = 2; seed <= 10; ++seed) {
+    if (const BurstSizes sizes = measure_bursts(seed); sizes.mean_frame > large_frame_size) {
+      EXPECT_LT(sizes.largest_burst, sizes.mean_frame) << "seed=" << seed;
+    }
   }
-  EXPECT_LT(burst_ratio, 1);
+}
+
+TEST(InterStream, known_issue_sends_no_burst_of_the_mean_size_among_smaller_frames) {
+  BurstSizes sizes = measure_bursts(1);
+  for (std::uint64_t seed = 2; seed <= 40 && sizes.largest_burst < sizes.mean_frame; ++seed) {
+    sizes = measure_bursts(seed);
+  }
+  EXPECT_KNOWN_FAILURE(EXPECT_LT(sizes.largest_burst, sizes.mean_frame));
 }
 
 TEST(H264Stream, hands_over_through_the_signature_gate) {

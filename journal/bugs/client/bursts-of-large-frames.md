@@ -13,4 +13,6 @@ frames.
 per tick, so the burst was 1.18 times the mean frame. After a late poll it now follows the second largest frame, or the remainder of the largest. The bursts of seeds 1 to 40
 with such frames are at most 0.86 of the mean. A worker that polls once per tick finishes each frame in the same poll as before, with frames that grow fivefold for one tick or for good.
 
-**Tests.** `InterStream.paces_frames_of_several_erasure_blocks_with_any_seed`, as it was first written, and `ShardPacerTest.a_late_poll_*`.
+**Tests.** `InterStream.paces_frames_of_several_erasure_blocks_with_any_seed`, with its first seeds and limit, and `ShardPacerTest.a_late_poll_*`.
+
+**Remains.** A first frame of 400 kB leaves within a tick, in bursts of 150 kB. That exceeds the mean of a scene with small frames (`InterStream.known_issue_*`).

@@ -21,4 +21,4 @@ of the last 10 to 20 s. Each client decides for itself, so no player limits anot
 
 **Tests.** `DippingPath` has its first assertion again. `SeededDippingPath` and `LossyLinkEstimatorTest` are new.
 
-**Open.** With one of those seeds, the load is 1.85 times the usual one in the first 2 s behind the bottleneck, before any dip. That is not traced.
+**Open.** With one of those seeds, the load is 1.85 times the usual one in the first 2 s behind the bottleneck, before any dip. That is not traced (`DippingPath.known_issue_*`).
