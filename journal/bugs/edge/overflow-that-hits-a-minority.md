@@ -15,10 +15,11 @@ for its own. For 12 s after that, a client reports no loss and does not test for
 room for 20 spare shards per frame. The flood renewed that evidence, and the full queue's constant delay counted as a longer path.
 
 **Fix.** On a link with a recent queue, a loss behind a standing delay of over a tick is an overflow. The session discards its loss statistics and asks for no repairs for 0.5 s. The delay is measured against the least
-of the last 10 to 20 s. Each client decides for itself, so no player limits another. With seeds 1 to 48, the load 15 s after the dip is 0.94 to 1.43 times the usual one, against up to 3.2.
+of the last 10 to 20 s. Each client decides for itself, so no player limits another. With seeds 1 to 48, the load 15 s after the dip is 0.94 to 1.58 times the usual one, against up to 3.2, on a path that carries 1.8. One seed exceeds 1.5, against three.
+The median rose from 1.09 to 1.12.
 
 **Cost.** A lossy radio that has had a queue in the last 12 s, and whose route becomes longer by over a tick, gets few repairs for up to 20 s. Released clients still flood such a path.
 
 **Tests.** `DippingPath` has its first assertion again. `SeededDippingPath` and `LossyLinkEstimatorTest` are new.
 
-**Open.** With one of those seeds, the load is 1.85 times the usual one in the first 2 s behind the bottleneck, before any dip. That is not traced (`DippingPath.known_issue_*`).
+**Open.** Repairs can return and fill the queue again, which is the likely cause of that 1.58. A longer pause than 0.5 s was not tried. With one of those seeds, the load is 1.85 times the usual one in the first 2 s behind the bottleneck, before any dip. That is not traced (`DippingPath.known_issue_*`).
