@@ -236,6 +236,16 @@ TEST_F(SlowFirstFrameTest, a_join_leaves_two_hung_renderers_within_2_s) {
   EXPECT_TRUE(cluster->run_until(has_joined, 1700ms));
 }
 
+TEST_F(SlowFirstFrameTest, known_issue_a_join_replaces_two_hung_renderers_of_the_only_edge_within_4_s) {
+  start_join(1);
+  for (const std::uint64_t admission_count : {1U, 2U}) {
+    ASSERT_TRUE(cluster->run_until([&] { return count_admissions() == admission_count; }, 2s));
+    next_step_times[RendererStep::frame] = 1h;
+  }
+  const bool has_joined = cluster->run_until_served_by("p1", "s1", 2s);
+  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(has_joined));
+}
+
 TEST_F(SlowFirstFrameTest, known_issue_a_recovery_awaits_one_of_1200_ms_within_2_s_after_a_fast_join) {
   start_join(4);
   ASSERT_TRUE(run_until_switch(0ms, 2s));
