@@ -98,6 +98,8 @@ class LocalSurvivor final : public SurvivorHandle {
       // An interruption has divided the log between both directories.
       apply_recovery_result(disk, cluster.cluster_id);
     }
+    lacks_origin_stamp_ = std::filesystem::exists(path_ / identity_file_name) &&
+                          !directory_.unload_log().has_origin_stamp(identity_file_name);
     if (!directory_.load_log().has_own_log() &&
         std::filesystem::exists(path_ / archive_name_ / incarnation_file_name)) {
       archive_.emplace(node.id, path_ / archive_name_);
@@ -120,6 +122,8 @@ class LocalSurvivor final : public SurvivorHandle {
     report.log.permits_earlier_leader = version < joint_removal_version_min;
     if (!defect_.empty()) {
       report.log.defect = defect_;
+    } else if (report.log.defect.empty() && lacks_origin_stamp_) {
+      report.log.defect = "may be a copy, since its identity file is damaged or from before release 0.5.0";
     }
     return report;
   }
@@ -141,6 +145,7 @@ class LocalSurvivor final : public SurvivorHandle {
  private:
   std::string cluster_name_;
   std::string defect_;  ///< A SurvivorLog::defect that the files cannot show.
+  bool lacks_origin_stamp_ = false;
   std::filesystem::path path_;
   std::string archive_name_;
   LogDirectory directory_;

@@ -60,6 +60,19 @@ class File {
     return data;
   }
 
+  /// Returns the stamp at the file's end, if it has one.
+  [[nodiscard]] std::optional<Bytes> read_stored_stamp() const {
+    const Bytes contents = read_all();
+    const std::size_t stamp_size = origin_marker.size() + sizeof(std::uint64_t);
+    if (contents.size() < stamp_size) {
+      return std::nullopt;
+    }
+    const ByteView stamp = ByteView(contents).last(stamp_size);
+    return std::ranges::equal(stamp.first(origin_marker.size()), origin_marker)
+               ? std::optional(Bytes(stamp.begin(), stamp.end()))
+               : std::nullopt;
+  }
+
   /// Returns origin_marker and a number that a rename or a reboot preserves, and a copy does not.
   [[nodiscard]] Bytes read_origin_stamp() const {
     struct statx status{};
@@ -366,14 +379,12 @@ Bytes FileDisk::read_file(const std::string& name) const {
 
 bool FileDisk::is_copied_file(const std::string& name) const {
   const File file(implementation_->get_path() / name, O_RDONLY);
-  const Bytes contents = file.read_all();
-  const Bytes stamp = file.read_origin_stamp();
-  if (contents.size() < stamp.size()) {
-    return false;
-  }
-  const ByteView stored_stamp = ByteView(contents).last(stamp.size());
-  return std::ranges::equal(stored_stamp.first(origin_marker.size()), origin_marker) &&
-         !std::ranges::equal(stored_stamp, stamp);
+  const std::optional<Bytes> stored_stamp = file.read_stored_stamp();
+  return stored_stamp && stored_stamp != file.read_origin_stamp();
+}
+
+bool FileDisk::has_origin_stamp(const std::string& name) const {
+  return File(implementation_->get_path() / name, O_RDONLY).read_stored_stamp().has_value();
 }
 
 std::uint64_t FileDisk::generate_secret() {

@@ -22,6 +22,8 @@ class FileDisk : public Disk {
   [[nodiscard]] std::vector<std::string> list_files() const override;
   [[nodiscard]] Bytes read_file(const std::string& name) const override;
   [[nodiscard]] bool is_copied_file(const std::string& name) const override;
+  /// See ReplaceFile::has_origin_stamp.
+  [[nodiscard]] bool has_origin_stamp(const std::string& name) const;
   [[nodiscard]] std::uint64_t generate_secret() override;
   void archive_files(const std::string& subdirectory_name, const std::string& last_name) override;
   /// Undoes archive_files() in a directory without files. If that is interrupted, first_name has returned unless no

@@ -110,6 +110,13 @@ class UpgradeTest(ProcessFixture):
         self.recover_cluster("--accept-data-loss")
         self.check_upgrade(old_status, (), 0)
 
+    def test_a_cold_copy_of_version_0_3_0_gets_no_verdict_of_no_loss(self) -> None:
+        old_status = self.extract_release("fff7454")
+        self.assertRegex(self.run_command("recover", "--confirm", expected_statuses=(2,)),
+                         "(?s)node 1 at .*may be a copy.*MAY BE LOST")
+        self.recover_cluster("--accept-data-loss")
+        self.check_upgrade(old_status, (), 0)
+
     def test_data_of_the_first_release_opens_whole(self) -> None:
         self.check_upgrade(self.extract_release("0.1.0"), ENTITY_COUNTS, CREATURE_LIFETIME_TICK_COUNT_MIN)
 
