@@ -156,7 +156,7 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Rout
         bound_tick = std::min(subtract_saturated(reply.status.state_tick, count_ticks(*cookie_age)),
                               bound_tick != 0 ? bound_tick : get_request_tick(request->close->incarnation_id));
       }
-      session_closer_.add_request(now, token.session_id, *request->close);
+      session_closer_.add_request(now, token, *request);
     }
     const Duration issue_time = now.time_since_epoch();
     reply.status.cookie = {issue_time, compute_address_cookie(cookie_secret_, source, token.session_id, issue_time)};

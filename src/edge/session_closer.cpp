@@ -10,13 +10,19 @@ constexpr Duration submit_interval = 1s;
 
 }  // namespace
 
-void SessionCloser::add_request(TimePoint now, SessionId session_id, const CloseRequest& request) {
-  if (request.highest_epoch.get_value() >= std::numeric_limits<std::uint32_t>::max() - submit_count_max) {
+void SessionCloser::add_request(TimePoint now, const SessionToken& token, const HandshakeRequest& request) {
+  PendingClose close{request.close.value(), now + submit_interval};
+  if (close.request.highest_epoch.get_value() >= std::numeric_limits<std::uint32_t>::max() - submit_count_max) {
     return;
   }
-  const PendingClose close{request, now + submit_interval};
-  PendingClose& pending = pending_closes_.try_emplace(session_id, close).first->second;
-  if (request.incarnation_id > pending.request.incarnation_id) {
+  if (request.attach && request.attach->account) {
+    close.account_id = request.attach->account->account_id;
+  } else if (token.has_account) {
+    close.request.predecessor_tick_max = 0;
+  }
+  close.token_expiry_unix_s = token.expiry_unix_s;
+  PendingClose& pending = pending_closes_.try_emplace(token.session_id, close).first->second;
+  if (close.request.incarnation_id > pending.request.incarnation_id) {
     pending = close;
   }
 }
@@ -45,11 +51,17 @@ void SessionCloser::submit_commands(TimePoint now, FeedClient& feed, BootId boot
     // Each repeat takes a new epoch, since an attach whose close was lost is detached as an orphan.
     const StreamEpoch epoch = ++pending.request.highest_epoch;
     const IncarnationId incarnation_id = pending.request.incarnation_id;
-    feed.submit_command(AttachCommand{.session_id = session_id,
-                                      .epoch = epoch,
-                                      .boot_id = boot_id,
-                                      .request_tick = state_tick,
-                                      .incarnation_id = incarnation_id});
+    AttachCommand attach{.session_id = session_id,
+                         .epoch = epoch,
+                         .boot_id = boot_id,
+                         .request_tick = state_tick,
+                         .incarnation_id = incarnation_id};
+    if (pending.request.predecessor_tick_max != 0) {
+      // The rejection then names the holder only if that has the same account.
+      attach.account_id = pending.account_id;
+      attach.token_expiry_unix_s = pending.token_expiry_unix_s;
+    }
+    feed.submit_command(attach);
     feed.submit_command(CloseCommand{session_id, epoch, incarnation_id});
     pending.submit_time = now + submit_interval;
     ++pending.submit_count;

@@ -12,7 +12,9 @@ namespace twinrender {
 class SessionCloser {
  public:
   /// A session has one pending request, that of its latest incarnation, which bounds the commands of one token.
-  void add_request(TimePoint now, SessionId session_id, const CloseRequest& request);
+  /// request has a close, and an authentic account if it has an attach. A token with an account needs that proof to end
+  /// a predecessor, since the backend may have given the session id to another account.
+  void add_request(TimePoint now, const SessionToken& token, const HandshakeRequest& request);
   /// Ends a request whose incarnation does not hold the session, or redirects it to a predecessor that does.
   void handle_rejection(const AttachRejection& rejection);
   /// Call it with each new state, so that an outage of the logic tier uses up no repeats.
@@ -22,6 +24,8 @@ class SessionCloser {
   struct PendingClose {
     CloseRequest request;
     TimePoint submit_time;
+    AccountId account_id = 0;
+    std::int64_t token_expiry_unix_s = 0;
     int submit_count = 0;
   };
 

@@ -36,6 +36,10 @@ bool is_near_recent_limit(const EgressBudget& egress, const LoadSample& sample) 
          utilization < near_link_utilization_max;
 }
 
+AccountId get_account(const AttachRequest& request) {
+  return request.account ? request.account->account_id : AccountId{};
+}
+
 }  // namespace
 
 SiteAdmission::SiteAdmission(const Site& site)
@@ -169,9 +173,8 @@ std::optional<Refusal> SiteAdmission::find_refusal(TimePoint now, SessionId sess
   if (const std::optional<ResumeHint> hint = find_resume_hint(session_id, request)) {
     return Refusal{AttemptReason::stale_request, Duration{}, hint};
   }
-  const AccountId account_id = request.account ? request.account->account_id : AccountId{};
   if (site_.renderer_pool != nullptr &&
-      site_.renderer_pool->get_quotas().is_blocked(now, RendererQuotas::get_player(account_id, session_id))) {
+      site_.renderer_pool->get_quotas().is_blocked(now, RendererQuotas::get_player(get_account(request), session_id))) {
     return Refusal{AttemptReason::renderer_failed, refusal_retry_delay};
   }
   // One undecided incarnation at a time bounds the instances that a token can hold here.
@@ -184,7 +187,9 @@ std::optional<Refusal> SiteAdmission::find_refusal(TimePoint now, SessionId sess
 
 std::optional<ResumeHint> SiteAdmission::find_resume_hint(SessionId session_id, const AttachRequest& request) const {
   const SessionView* session = site_.view.find_session(session_id);
-  if (!request.join_payload || session == nullptr || session->incarnation_id == request.incarnation_id) {
+  // The holder's incarnation_id suffices to close its session, so another account must not learn it.
+  if (!request.join_payload || session == nullptr || session->incarnation_id == request.incarnation_id ||
+      session->account_id != get_account(request)) {
     return std::nullopt;
   }
   ResumeHint hint{session->incarnation_id,
@@ -208,7 +213,7 @@ const InstanceRecord* SiteAdmission::start_instance(TimePoint now, const Session
                        site_.view.get_state_tick(),
                        request.incarnation_id,
                        request.replaced_incarnation_id};
-  attach.account_id = request.account ? request.account->account_id : AccountId{};
+  attach.account_id = get_account(request);
   attach.token_expiry_unix_s = credentials.token.expiry_unix_s;
   site_.table.remove_superseded(attach);
   const std::size_t worker_index = reservation.get_worker_index();

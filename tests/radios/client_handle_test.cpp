@@ -106,10 +106,11 @@ TEST(Close, outlasts_the_death_of_the_serving_edge) {
 
 /// Restarts an application on a round trip of 40 ms, and closes it after wait_for_close returns. Returns whether the
 /// session has ended 3 s later.
-bool try_close_after_restart(const std::function<void(SimulatedCluster&, SimulatedDevice&)>& wait_for_close) {
+bool try_close_after_restart(const std::function<void(SimulatedCluster&, SimulatedDevice&)>& wait_for_close,
+                             bool has_accounts = false) {
   Scenario scenario = create_riders(1, 3);
   scenario.link.base_delay_ms = 20;
-  SimulatedCluster cluster(scenario, get_tiny_game(), {.player_restart_count_max = 1});
+  SimulatedCluster cluster(scenario, get_tiny_game(), {.player_restart_count_max = 1, .has_accounts = has_accounts});
   cluster.advance_time(2s);
   SimulatedDevice& first = cluster.get_player("p1");
   first.suspend(20s);
@@ -131,11 +132,12 @@ TEST(Close, of_a_restarted_application_ends_the_session_at_any_time_after_the_fi
 
 TEST(Close, of_a_restarted_application_ends_the_session_at_any_time_after_its_admission) {
   for (Duration delay{}; delay < 300ms; delay += 30ms) {
-    EXPECT_TRUE(try_close_after_restart([&](SimulatedCluster& cluster, SimulatedDevice& device) {
+    const auto wait_for_close = [&](SimulatedCluster& cluster, SimulatedDevice& device) {
       ASSERT_TRUE(cluster.run_until([&] { return device.get_status().phase > HandoverPhase::requested; }, 200ms));
       cluster.advance_time(delay);
-    })) << "delay_ms="
-        << delay / 1ms;
+    };
+    EXPECT_TRUE(try_close_after_restart(wait_for_close)) << "delay_ms=" << delay / 1ms;
+    EXPECT_TRUE(try_close_after_restart(wait_for_close, /*has_accounts=*/true)) << "delay_ms=" << delay / 1ms;
   }
 }
 

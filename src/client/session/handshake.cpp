@@ -35,6 +35,11 @@ void send_handshake(TimePoint now, ClientContext& context, const Candidate& dest
       destination.status->unavailability != AttemptReason::feed_lagging && context.session.try_start_renewal(now)) {
     request.renewal_cookie = destination.status->cookie;
   }
+  if (request.close && request.close->predecessor_tick_max != 0 && context.settings.credentials.account &&
+      !request.attach) {
+    // Without a cookie, it only proves the account.
+    request.attach.emplace();
+  }
   if (request.attach) {
     request.attach->account = context.settings.credentials.account;
     request.attach->eyes = context.settings.eyes;
