@@ -482,7 +482,10 @@ bool ClusterAdmin::repeat_on_leader(const Command& command, const std::function<
     if (std::chrono::steady_clock::now() >= deadline) {
       throw AdminError("timeout: " + (leader ? timeout_cause : describe_missing_leader(replies)));
     }
-    if (leader) {
+    if (leader && leader->consensus.is_suspended) {
+      // It refuses every command until it has checked its pause, and may have refused the last one for that.
+      refusal_term.reset();
+    } else if (leader) {
       has_sent_command = true;
       try {
         command(AdminClient(config_.get_logic_node(leader->id).admin_address, secret_));

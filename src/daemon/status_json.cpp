@@ -113,7 +113,7 @@ TWINRENDER_DEFINE_JSON(Member, id, address, is_voter)
 TWINRENDER_DEFINE_JSON(CommitLatency, sample_count, p50, p99, p999, max)
 TWINRENDER_DEFINE_JSON(NodeCondition, code, message, is_failure)
 TWINRENDER_DEFINE_JSON(ConsensusStatus, term, leader_id, is_ready_leader, is_caught_up, applied_index, last_index,
-                       cluster_id, is_halted, is_membership_settled, outdated_voter_id)
+                       cluster_id, is_halted, is_membership_settled, is_suspended, outdated_voter_id)
 TWINRENDER_DEFINE_JSON(ConsensusDiagnostics, awaited_voter_ids, damaged_files, is_disk_blocked)
 TWINRENDER_DEFINE_JSON(Checkpoint, tick, state_hash)
 TWINRENDER_DEFINE_JSON(ReplicaHalt, cause, tick, rules_version, committed_hash, own_hash, format_version)

@@ -1,8 +1,10 @@
 """Remedies for membership changes, alone and with cold copies."""
 
+import signal
+import time
 import unittest
 
-from cluster_fixture import wait_until
+from cluster_fixture import TIMEOUT_S, wait_until
 from process_fixture import ProcessFixture
 
 
@@ -24,6 +26,24 @@ class MembershipRemedyTest(ProcessFixture):
         self.restore_cold_copy(3)
         self.start_node(3)
         self.wait_until_ready(1, 2, 3)
+
+    def test_member_add_outlasts_a_pause_of_the_voters(self) -> None:
+        voter_ids = [1, 2, 3, 4]
+        self.start_cluster(voter_ids)
+        self.write_config([*voter_ids, 5])
+        command = self.start_command("member", "add", 5, "--timeout", TIMEOUT_S)
+        wait_until(lambda: 5 in self.list_member_ids(1))
+        leader_id = self.get_leader_status()["id"]
+        for node_id in voter_ids:
+            self.processes[node_id].send_signal(signal.SIGSTOP)
+        time.sleep(0.6)
+        # The leader is suspended until the others reply.
+        self.processes[leader_id].send_signal(signal.SIGCONT)
+        time.sleep(0.25)
+        for node_id in voter_ids:
+            self.processes[node_id].send_signal(signal.SIGCONT)
+        self.start_node(5)
+        self.assertEqual(command.wait(2 * TIMEOUT_S), 0)
 
     def test_remedy_for_a_node_that_awaits_member_add(self) -> None:
         self.start_cluster()
