@@ -79,6 +79,27 @@ TEST(SnapshotCopy, from_a_dead_leader_does_not_delay_the_election) {
   }
 }
 
+TEST(SnapshotCopy, from_a_dead_leader_does_not_delay_the_election_after_an_abandoned_copy) {
+  for (const std::uint64_t seed : get_seed_range(3)) {
+    LaggingCluster cluster(seed, std::size_t{8} << 20U);
+    TestCluster::Node& node = cluster.get_node(cluster.lagging_id);
+    node.ingress.time_per_byte = 1600ns;
+    cluster.run_for(2s);
+    // The other voter campaigns in vain, which ends the copy. The next one starts 5 s later.
+    cluster.isolate_node(cluster.leader_id);
+    cluster.network.blocked_links.insert({cluster.lagging_id, cluster.other_id});
+    cluster.run_for(5s);
+    cluster.network = {};
+    cluster.run_for(3s);
+    const NodeId leader_id = cluster.get_leader_id();
+    ASSERT_EQ(node.restored_snapshot_count, 0U) << "seed=" << seed;
+    cluster.stop_node(leader_id);
+    node.ingress = {};
+    EXPECT_TRUE(cluster.wait_for_progress({cluster.lagging_id, 6 - cluster.lagging_id - leader_id}, 2s))
+        << "seed=" << seed;
+  }
+}
+
 TEST(SnapshotCopy, learner_changes_from_a_dead_leader_to_the_next) {
   TestCluster cluster({.learner_count = 1, .snapshot_size = std::size_t{1} << 20U});
   cluster.run_for(1s);

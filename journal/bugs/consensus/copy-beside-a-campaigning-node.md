@@ -14,4 +14,4 @@ silent for 100 ms, and after an abandoned copy for twice the time until the next
 
 **Tests.** `SnapshotCopy.finishes_while_a_removed_voter_campaigns` and `.finishes_on_a_slow_link_while_both_other_voters_campaign`.
 
-**Cost.** One more request per copy. If several sources fail in a row, the wait for the last is longer, at most 8 s.
+**Cost.** One more request per copy. If several sources fail in a row before any reply, the wait for the last is longer, at most 8 s.

@@ -73,6 +73,9 @@ void LogCopier::handle_reply(TimePoint now, Term term, const CopyReply& reply) {
     }
   }
   progress_.retry_interval = std::clamp(2 * (now - send_times_[attempt_index]), retry_interval_min, retry_interval_max);
+  // The link's measurement replaces the estimate from an abandoned copy, which includes any wait for a leader.
+  progress_.silence_timeout =
+      std::min(progress_.silence_timeout, std::max(progress_.retry_interval, Progress{}.silence_timeout));
   has_measured_link_ = true;
   start_request(now);
 }
