@@ -7,8 +7,12 @@ Five browser tests failed on a virtual machine that lost 30 to 45% of its CPU ti
 | Assumption | Replacement |
 | --- | --- |
 | The nearest site serves the player. A player leaves an edge that stalls, and returns only by a handover. | Faults aim at the serving site. |
-| 30 frames come within 1 s, so a page with fewer refreshes had `recovery_ms=Infinity`. | They may come within 60 of the page's callbacks. The benchmark still requires 1 s. |
+| 30 frames come within 1 s, so a page with fewer refreshes had `recovery_ms=Infinity`. | They may come within 60 of the page's callbacks if the link has run 33 ms late. The benchmark still requires 1 s. |
 | Handovers complete. | The seven tests that need handovers or a frame rate run on clocks that are four times slower. |
+
+Two tests of `operations` made similar assumptions. One expected no freeze at all beside a drain, and now accepts only those of a stalled feed. The other expects 28 players to
+stay at one edge and to blame its death, which fails beside stalls of 1 s. Starting the second edge last and judging the longest freeze passed 11 of 12 runs, against 11 of 11
+without those changes, so it only gets more cores.
 
 ## Options for the handovers
 
@@ -30,5 +34,6 @@ again, so they still end only after a handover through the gate. Excusing the re
 
 ## Cost
 
+The slowed `hands_over_on_a_page_whose_thread_is_never_idle` still shows its defect: with one step of the core per task, no handover completed in 36 s, against two in 17 s.
 Those tests no longer notice a client that is up to four times too slow for real time. `benchmarks/browser.sh` runs the same code in real time.
 The tests of recoveries stay in real time, since Chromium's throttling of hidden tabs is part of them. They and the tests of handovers run one at a time.
