@@ -344,7 +344,7 @@ TEST_F(LogicLoad, repeat_of_an_applied_batch_does_not_enter_the_log) {
   EXPECT_EQ(results->back().command_ticks, results->front().command_ticks);
 }
 
-TEST_F(LogicLoad, migration_of_a_large_world_leaves_the_feed_running) {
+TEST_F(LogicLoad, known_issue_migration_of_a_large_world_leaves_the_feed_running) {
   rules.join_callback = next_rules.join_callback = [](World& world, SessionId) { put_distant_entities(world, 20'000); };
   next_rules.cluster = this;
   join_sessions(1, 1);
@@ -368,7 +368,7 @@ TEST_F(LogicLoad, migration_of_a_large_world_leaves_the_feed_running) {
   EXPECT_KNOWN_FAILURE(EXPECT_LT(gap, feed_gap_max));
 }
 
-TEST_F(LogicLoad, costly_timers_of_one_tick_leave_the_feed_running) {
+TEST_F(LogicLoad, known_issue_costly_timers_of_one_tick_leave_the_feed_running) {
   rules.join_callback = [](World& world, SessionId) {
     for (std::uint32_t number = 1; number <= 1000; ++number) {
       world.set_timer(game_entity_bit | number, world.get_tick() + 10);
@@ -382,7 +382,7 @@ TEST_F(LogicLoad, costly_timers_of_one_tick_leave_the_feed_running) {
   EXPECT_KNOWN_FAILURE(EXPECT_LT(gap, feed_gap_max));
 }
 
-TEST_F(LogicLoad, costly_commands_of_one_batch_leave_the_feed_running) {
+TEST_F(LogicLoad, known_issue_costly_commands_of_one_batch_leave_the_feed_running) {
   ASSERT_LT(measure_request_time(CommandBatch{"free", 1, std::vector(batch_command_count_max, Bytes(1))}), 100ms);
   rules.backend_callback = [this] { add_processing_time(1ms); };
   std::ignore = measure_request_time(CommandBatch{"costly", 1, std::vector(batch_command_count_max, Bytes(1))});
