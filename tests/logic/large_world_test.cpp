@@ -366,6 +366,36 @@ TEST(ColdCopy, timers_keep_their_remaining_time_through_the_jump_of_the_tick_fro
   }
 }
 
+TEST(ColdCopy, timers_of_a_migration_in_the_entry_that_jumps_keep_their_remaining_time) {
+  struct NextGame final : MarkerGame {
+    [[nodiscard]] std::uint32_t get_rules_version() const override { return 2; }
+    [[nodiscard]] const GameLogic* get_previous_rules() const override { return &previous_rules; }
+    void migrate_state(World& world, std::span<const EntityId> /*ids*/) const override {
+      world.set_timer(game_entity_bit | 7U, world.get_tick() + 50);
+    }
+
+    MarkerGame previous_rules;
+  } game;
+  // The first jump is shorter than the world's age, and the second is longer.
+  for (const Tick floor_tick : {700, 5000}) {
+    for (const bool has_trial : {false, true}) {
+      SCOPED_TRACE(fmt::format("floor_tick={} has_trial={}", floor_tick, has_trial));
+      LogicState state(game.get_profile(), game);
+      const Bytes commands = encode_commands({AdvanceClockCommand{1, floor_tick}});
+      std::ignore = state.apply_entry({.tick = 500, .clock_epoch = 1, .commands = commands});
+      ASSERT_TRUE(!has_trial || state.try_migration());
+      const auto count_timers_at = [&](Tick tick) {
+        std::ignore = state.apply_entry({.tick = tick, .clock_epoch = 1, .rules_version = 2});
+        return state.get_entities().get_timer_count();
+      };
+      const Tick activation_tick = floor_tick + prediction_tick_count_max + 1;
+      EXPECT_EQ(count_timers_at(activation_tick), 1U);
+      EXPECT_EQ(count_timers_at(activation_tick + 49), 1U);
+      EXPECT_EQ(count_timers_at(activation_tick + 50), 0U);
+    }
+  }
+}
+
 TEST(LargeSnapshot, log_snapshot_waits_for_a_backup_instead_of_finishing_it_at_once) {
   LargeWorld world(200'000);
   SnapshotWriter writer(world.state);
