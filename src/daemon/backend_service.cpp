@@ -21,9 +21,8 @@ using nlohmann::ordered_json;
 /// Each request occupies a thread until its result is confirmed.
 constexpr std::size_t thread_count = 48;
 constexpr std::size_t poll_count_max = thread_count / 3;
-/// A poll waits in parts of this length, and ends after the first one that finds its client gone.
-constexpr Duration poll_part_duration = 50ms;
-constexpr Duration stop_check_interval = 100ms;
+/// A waiting request notices within this time that its client has disconnected, or that the node stops.
+constexpr Duration stop_check_interval = 25ms;
 constexpr Duration site_list_lifetime = 1s;
 
 TlsContext load_tls_context(const ClusterConfig& cluster) {
@@ -41,12 +40,6 @@ void set_conflict(Response& response, const char* error, const std::string& mess
                   ordered_json body = ordered_json::object()) {
   body.update({{"error", error}, {"message", message}});
   set_json_reply(response, 409, body);
-}
-
-/// Returns whether page has nothing for query, so that only the end of its wait_time has caused the reply.
-bool is_timeout_page(const EventQuery& query, const EventPage& page) {
-  return page.error == BackendError::none && page.events.empty() && page.rolled_back_count + page.missed_count == 0 &&
-         (!query.cursor || query.cursor->get_branch_id() == page.cursor.get_branch_id());
 }
 
 }  // namespace
@@ -77,7 +70,7 @@ void BackendService::reload_certificates() {
 }
 
 template <typename Reply>
-Reply BackendService::call_node(auto request) {
+Reply BackendService::call_node(auto request, std::stop_source cancellation) {
   const auto promise = std::make_shared<std::promise<Reply>>();
   std::future<Reply> future = promise->get_future();
   request.callback = [promise](Reply reply) { promise->set_value(std::move(reply)); };
@@ -88,6 +81,9 @@ Reply BackendService::call_node(auto request) {
   while (future.wait_for(stop_check_interval) != std::future_status::ready) {
     if (is_stopping_ || Clock::now() >= deadline) {
       throw std::runtime_error("the node has stopped; repeat the request at another node");
+    }
+    if (cancellation.stop_possible() && has_client_disconnected()) {
+      cancellation.request_stop();
     }
   }
   Reply reply = future.get();
@@ -153,12 +149,9 @@ void BackendService::read_events(EventQuery query, Response& response) {
   if (++poll_count_ > poll_count_max) {
     throw std::runtime_error(fmt::format("the node is serving {} readers of events already", poll_count_max));
   }
-  const TimePoint end_time = Clock::now() + query.wait_time;
-  EventPage page;
-  do {
-    query.wait_time = std::clamp<Duration>(end_time - Clock::now(), {}, poll_part_duration);
-    page = call_node<EventPage>(EventRequest{query});
-  } while (is_timeout_page(query, page) && Clock::now() < end_time && !is_stopping_ && !has_client_disconnected());
+  const std::stop_source cancellation;
+  const auto page = call_node<EventPage>(
+      EventRequest{.query = std::move(query), .cancellation = cancellation.get_token()}, cancellation);
   if (page.error == BackendError::unknown_cursor) {
     set_conflict(response, "unknown_cursor",
                  "the cursor shares no history with this world, which may await its restore");

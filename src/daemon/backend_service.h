@@ -26,9 +26,10 @@ class BackendService {
 
  private:
   void add_routes(httplib::Server& server);
-  /// Passes request to the node, and waits for the reply to its callback.
+  /// Passes request to the node, and waits for the reply to its callback. Requests a stop of cancellation if
+  /// the client disconnects meanwhile.
   template <typename Reply>
-  [[nodiscard]] Reply call_node(auto request);
+  [[nodiscard]] Reply call_node(auto request, std::stop_source cancellation = std::stop_source(std::nostopstate));
   void submit_batch(const std::string& body, httplib::Response& response);
   void read_events(EventQuery query, httplib::Response& response);
   [[nodiscard]] bool is_session_revoked(SessionId session_id);

@@ -119,6 +119,20 @@ TEST_F(BackendServerTest, long_poll_ends_with_the_first_event_or_its_wait_time) 
   EXPECT_LT(now - start_time, 3 * tick_period);
 }
 
+TEST_F(BackendServerTest, cancelled_poll_ends_within_two_ticks_with_a_valid_cursor) {
+  std::stop_source cancellation;
+  const auto poll =
+      start_request<EventPage>(0, EventRequest{.query = {.wait_time = 5s}, .cancellation = cancellation.get_token()});
+  run_for(1s);
+  ASSERT_FALSE(*poll);
+  cancellation.request_stop();
+  run_for(2 * tick_period);
+  ASSERT_TRUE(*poll);
+  EXPECT_EQ((*poll)->error, BackendError::none);
+  submit_echo(0);
+  EXPECT_EQ(read_events(0, {(*poll)->cursor}).cursor.sequence, 1);
+}
+
 TEST_F(BackendServerTest, acknowledgement_discards_events_and_an_older_cursor_learns_that) {
   const EventCursor start = read_events(0).cursor;
   submit_echo(0, 200);

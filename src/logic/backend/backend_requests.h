@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <stop_token>
 
 #include "logic/backend/backend_result.h"
 #include "logic/backend/event_cursor.h"
@@ -42,6 +43,8 @@ struct OperationRequest {
 struct EventRequest {
   EventQuery query;
   PageCallback callback;
+  /// Any thread may cancel the request, which ends the query's wait_time at the node's next event.
+  std::stop_token cancellation;
 };
 
 using BackendRequest = std::variant<OperationRequest, EventRequest>;

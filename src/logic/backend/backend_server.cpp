@@ -195,7 +195,7 @@ std::optional<EventPage> BackendServer::find_page(TimePoint now, PendingQuery& q
   const std::size_t count = outbox.read_events(start_sequence, confirmed_tick_, query.request.query.event_count_max,
                                                page_size_max, page.events);
   if (count + page.rolled_back_count + page.missed_count == 0 && now < query.wait_end_time &&
-      (!cursor || cursor->get_branch_id() == branch_id_)) {
+      !query.request.cancellation.stop_requested() && (!cursor || cursor->get_branch_id() == branch_id_)) {
     return std::nullopt;
   }
   page.cursor = {start_sequence + count, end.branches, end.lineage};
