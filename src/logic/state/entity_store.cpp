@@ -90,8 +90,7 @@ EntityUpdate EntityStore::prepare_update(const Entity& previous, const Entity& n
 }
 
 void EntityStore::commit_update(const Entity& next, const EntityUpdate& update, std::uint32_t index_hint) {
-  const bool is_hint_valid = index_hint < get_entity_count() && entities_.get_records()[index_hint].id == next.id;
-  update_record(entities_.get_mutable_record(is_hint_valid ? index_hint : entities_.get_index(next.id)), next, update);
+  update_record(entities_.get_mutable_record(find_record_index(next.id, index_hint).value()), next, update);
 }
 
 void EntityStore::update_record(Entity& stored, const Entity& next, const EntityUpdate& update) {

@@ -75,6 +75,12 @@ class EntityStore {
   void commit_update(const Entity& next, const EntityUpdate& update, std::uint32_t index_hint);
   /// Requires that the entity exists. Erasing another entity can change the result.
   [[nodiscard]] std::uint32_t get_record_index(EntityId id) const { return entities_.get_index(id); }
+  [[nodiscard]] std::optional<std::uint32_t> find_record_index(EntityId id, std::uint32_t index_hint) const {
+    return index_hint < get_entity_count() && get_record(index_hint).id == id ? index_hint : entities_.find_index(id);
+  }
+  [[nodiscard]] const Entity& get_record(std::uint32_t index) const { return entities_.get_records()[index]; }
+  /// Prepares get_changes() for change_count more.
+  void reserve_changes(std::size_t change_count) { changes_.reserve(changes_.size() + change_count); }
   void prefetch_record(std::uint32_t index_hint) const {
     if (index_hint < get_entity_count()) {
       __builtin_prefetch(&entities_.get_records()[index_hint], 1);

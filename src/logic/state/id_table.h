@@ -3,6 +3,7 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <optional>
 #include <utility>
 
 #include "logic/state/chunked_vector.h"
@@ -32,6 +33,10 @@ class IdTable {
     return slot.hash == 0 ? nullptr : &records_[slot.record_index];
   }
   [[nodiscard]] Record* find(std::uint64_t id) { return const_cast<Record*>(std::as_const(*this).find(id)); }
+  [[nodiscard]] std::optional<std::uint32_t> find_index(std::uint64_t id) const {
+    const Slot& slot = find_slot(id);
+    return slot.hash == 0 ? std::nullopt : std::optional(slot.record_index);
+  }
   /// Requires that id is present.
   [[nodiscard]] std::uint32_t get_index(std::uint64_t id) const { return find_slot(id).record_index; }
 

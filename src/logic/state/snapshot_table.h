@@ -22,6 +22,7 @@ class SnapshotTable : private IdTable<Record> {
   using Table = IdTable<Record>;
 
  public:
+  using Table::find_index;
   using Table::get_index;
   using Table::get_records;
   using Table::insert;

@@ -20,16 +20,22 @@ const Entity* TrialWorld::find_entity(EntityId id) const {
   return find_changed_entity(id);
 }
 
+std::optional<std::uint32_t> TrialWorld::find_record_index(EntityId id) const {
+  const std::optional<std::uint32_t> index = entities_.find_record_index(id, last_record_index_);
+  last_record_index_ = index.value_or(last_record_index_);
+  return index;
+}
+
 const Entity* TrialWorld::find_changed_entity(EntityId id) const {
-  const Entity* stored = entities_.find_entity(id);
+  const std::optional<std::uint32_t> index = find_record_index(id);
   ChangeNumber number = 0;
-  if (stored != nullptr && !change_numbers_.empty()) {
-    number = change_numbers_[entities_.get_record_index(id)];
-  } else if (const NewEntity* created = stored == nullptr ? new_entities_.find(id) : nullptr) {
+  if (index) {
+    number = change_numbers_.empty() ? 0 : change_numbers_[*index];
+  } else if (const NewEntity* created = new_entities_.find(id)) {
     number = created->change_number;
   }
   if (number == 0) {
-    return stored;
+    return index ? &entities_.get_record(*index) : nullptr;
   }
   const Change& change = changes_[number - 1];
   return change.kind == ChangeKind::put ? &change.entity : nullptr;
@@ -87,15 +93,16 @@ void TrialWorld::remove_entity(EntityId id) {
 }
 
 void TrialWorld::set_timer(EntityId id, api::Tick tick) {
-  changes_.push_back({{.id = id}, tick, ChangeKind::timer});
+  changes_.push_back({{.id = id, .position_tick = tick}, ChangeKind::timer});
 }
 
-void TrialWorld::record_change(const Change& change) {
+void TrialWorld::record_change(Change change) {
   const EntityId id = change.entity.id;
   change_numbers_.resize(entities_.get_entity_count());
   ChangeNumber* number = nullptr;
-  if (entities_.find_entity(id) != nullptr) {
-    number = &change_numbers_[entities_.get_record_index(id)];
+  if (const std::optional<std::uint32_t> index = find_record_index(id)) {
+    change.index_hint = *index;
+    number = &change_numbers_[*index];
   } else {
     NewEntity* created = new_entities_.find(id);
     number = &(created != nullptr ? *created : new_entities_.insert({id})).change_number;
@@ -127,18 +134,21 @@ std::vector<EntityId> TrialWorld::collect_entity_ids() const {
 }
 
 void TrialWorld::apply_changes(RulesWorld& world) {
-  const auto ids = std::views::transform(changes_.get_values(), [](const Change& change) { return change.entity.id; });
-  for (std::size_t index = 0; index < changes_.size(); ++index) {
-    if (index % prefetch_batch_size == 0) {
-      world.get_entities().prefetch_entities(ids | std::views::drop(index) | std::views::take(prefetch_batch_size));
+  EntityStore& entities = world.get_mutable_entities();
+  entities.reserve_changes(changes_.size());
+  for (std::size_t number = 0; number < changes_.size(); ++number) {
+    if (number + prefetch_batch_size < changes_.size()) {
+      entities.prefetch_record(changes_[number + prefetch_batch_size].index_hint);
     }
-    const Change& change = changes_[index];
-    if (change.kind == ChangeKind::put) {
-      world.put_entity(change.entity);
-    } else if (change.kind == ChangeKind::removal) {
-      world.remove_entity(change.entity.id);
+    const auto& [entity, kind, index_hint] = changes_[number];
+    if (kind == ChangeKind::removal) {
+      entities.remove_entity(entity.id);
+    } else if (kind == ChangeKind::timer) {
+      entities.set_timer(entity.id, entity.position_tick);
+    } else if (const std::optional<std::uint32_t> index = entities.find_record_index(entity.id, index_hint)) {
+      entities.commit_update(entity, entities.prepare_update(entities.get_record(*index), entity), *index);
     } else {
-      world.set_timer(change.entity.id, change.timer_tick);
+      entities.store_entity(entity);
     }
   }
   world.apply_effects(take_effects());

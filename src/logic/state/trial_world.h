@@ -32,9 +32,9 @@ class TrialWorld final : public EffectWorld {
   enum class ChangeKind : std::uint8_t { put, removal, timer };
 
   struct Change {
-    Entity entity;  ///< Only a put has more than its id.
-    api::Tick timer_tick = 0;
+    Entity entity;  ///< A removal has only its id, and a timer also its tick, as position_tick.
     ChangeKind kind = ChangeKind::put;
+    std::uint32_t index_hint = 0;  ///< The entity's record index in entities_, if it has one.
   };
 
   /// 1 plus the index in changes_ of an entity's last put or removal, or 0 without one.
@@ -50,7 +50,9 @@ class TrialWorld final : public EffectWorld {
   [[nodiscard]] std::vector<EntityId> collect_entity_ids() const;
   /// A migration mostly visits the entities in the order of listed_ids_, so this loads those after id.
   void prefetch_successors(EntityId id) const;
-  void record_change(const Change& change);
+  /// Returns the index in entities_. A put mostly follows a read of its entity, which saves a lookup.
+  [[nodiscard]] std::optional<std::uint32_t> find_record_index(EntityId id) const;
+  void record_change(Change change);
 
   const EntityStore& entities_;
   std::int32_t view_range_cm_;
@@ -59,6 +61,7 @@ class TrialWorld final : public EffectWorld {
   /// By the record index of entities_. It is empty until the first put or removal.
   std::vector<ChangeNumber> change_numbers_;
   IdTable<NewEntity> new_entities_;
+  mutable std::uint32_t last_record_index_ = 0;
   bool has_refused_avatar_ = false;
   std::vector<EntityId> listed_ids_;
   mutable std::size_t prefetch_index_ = 0;  ///< In listed_ids_, of the last batch that has been prefetched.
