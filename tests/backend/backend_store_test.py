@@ -101,6 +101,20 @@ class WorldStoreTest(BackendFixture):
             restore_history(name)
         self.assertEqual(self.database.execute("SELECT * FROM lost_events").fetchall(), [])
 
+    def test_known_issue_backup_of_an_undone_history_has_its_acknowledged_events(self) -> None:
+        self.run_command("backup", self.directory / "earlier")
+        self.emit_values(1)
+        self.assertEqual(self.read_values(), [1])
+        self.run_command("backup", self.directory / "later")
+        self.run_command("restore", self.directory / "earlier")
+        self.assertEqual(self.read_values(), [])
+        with self.database:
+            self.database.execute("DELETE FROM undone_events")
+        self.run_command("restore", self.directory / "later")
+        values = self.read_values()
+        with expect_known_failure():
+            self.assertEqual(values, [1])
+
     def test_store_continues_after_its_database_has_returned_to_a_backup(self) -> None:
         self.run_command("backup", self.directory / "empty")
         self.submit_values(1)
