@@ -108,6 +108,7 @@ An entry describes the code of its time. The [manual](../README.md#manual) descr
 - [A feed for a crowd](crowd-feed.md)
 - [Fetching the records of arriving sessions](record-fetching.md)
 - [Players saw a diverged replica's world](feed-confirmation.md)
+- [The feed's window on a long path](feed-window.md)
 - [Update flood](update-flood.md)
 - [Logic tier speed](logic-tier-speed.md)
 - [Where the logic tier's time goes](logic-tier-profile.md)

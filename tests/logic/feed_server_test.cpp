@@ -27,6 +27,20 @@ class FeedServerTest : public testing::Test, public LogicScript, public MessageS
     }
   }
 
+  /// Streams to an edge that acknowledges each update after round_trip. Returns the number of ticks without an update.
+  std::size_t count_omitted_updates(Duration round_trip, std::size_t tick_count) {
+    const std::size_t initial_count = messages[1].size();
+    for (std::size_t index = 0; index < tick_count; ++index) {
+      now += tick_period;
+      const auto acknowledged_count = std::ranges::upper_bound(send_times, now - round_trip) - send_times.begin();
+      received_count = std::max<std::uint64_t>(received_count, acknowledged_count);
+      EXPECT_TRUE(server.handle_request(now, 1, make_request(10, 1, received_count)));
+      server.send_tick(now, apply_commands({}));
+      send_times.resize(messages[1].size(), now);
+    }
+    return tick_count - std::min(tick_count, messages[1].size() - initial_count);
+  }
+
   FeedUpdate get_last_update(ConnectionId connection_id) {
     return std::get<FeedUpdate>(*decode_message<FeedResponse>(messages[connection_id].back()));
   }
@@ -35,6 +49,9 @@ class FeedServerTest : public testing::Test, public LogicScript, public MessageS
   FeedServer server{state, clock, *this};
   std::map<ConnectionId, std::vector<Bytes>> messages;
   ConnectionId last_connection_id = 0;
+  TimePoint now;
+  std::vector<TimePoint> send_times;  ///< Of messages[1].
+  std::uint64_t received_count = 0;
 };
 
 TEST(FeedServer, spreads_the_subscriptions_of_a_large_world_over_ticks) {
@@ -155,6 +172,14 @@ TEST_F(FeedServerTest, lagging_edge_gets_a_snapshot_after_it_has_drained) {
   EXPECT_TRUE(update.is_snapshot);
   EXPECT_EQ(update.tick, state.get_tick());
   EXPECT_EQ(update.previous_tick, state.get_tick() - 1);
+}
+
+TEST_F(FeedServerTest, known_issue_long_round_trip_does_not_stop_the_stream) {
+  server.set_enabled({}, true);
+  ASSERT_EQ(count_omitted_updates(400ms, 120), 0U);
+  std::ignore = count_omitted_updates(600ms, 180);
+  const std::size_t omitted_count = count_omitted_updates(600ms, 300);
+  EXPECT_KNOWN_FAILURE(EXPECT_EQ(omitted_count, 0U));
 }
 
 TEST_F(FeedServerTest, newest_subscription_of_an_edge_wins) {
