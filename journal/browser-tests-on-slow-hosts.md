@@ -16,14 +16,16 @@ without those changes, so it only gets more cores.
 
 ## Options for the handovers
 
+Compilers shared the cores in all runs on this page, so the figures mix their effect with that of stolen time.
+
 | Option | Result |
 | --- | --- |
-| The tests have the machine to themselves | Not enough. The stolen time follows the machine's own demand: it was 6% with one player, and 30 to 40% with eight, who completed 0 of 37 attempts. |
+| The tests get most of the machine | Not enough. The stolen time followed the machine's own demand: it was 6% with one player, and 30 to 40% with eight, who completed 0 of 37 attempts. |
 | An idle-priority loop on each core, so that none halts | 0 of 4 |
 | One or two cores per test, so that wake-ups stay local | 0 of 9 |
 | No set-ups after late replies | 0 of 4. That [was a bug](bugs/client/page-set-ups-under-stalls.md), but not the cause. |
 | A longer wait | Useless when no attempt completes |
-| **Slowed clocks** | Eight players completed 42 of 51 attempts at 18 to 34% of stolen time. |
+| **Slowed clocks** | Eight players completed 42 of 51 attempts at 18 to 34% of stolen time. On cores that compilers saturated, it was 8 of 61. |
 
 The nodes, the link and the page's script share the slowed clock, so each limit, delay and rate keeps its value, and to them the host is four times faster.
 Chromium's own threads keep real time. The page's refreshes come from a timer, since the real ones crossed three threads for each of 60 callbacks per

@@ -1,6 +1,6 @@
 # A stalling device set up two channels per second
 
-**Found by** the investigation of browser tests that failed on a host with 35% of stolen time.
+**Found by** the investigation of browser tests that failed on a busy host with 35% of stolen time.
 
 **Symptom.** A riding page created 94 and 97 peer connections in 40 s, and none with a reply timeout of 1.5 s. Each blocked its main thread, and
 it had 821 and 921 refreshes instead of 1,019.
