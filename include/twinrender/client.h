@@ -152,8 +152,9 @@ typedef enum twinrender_event_type {
   /// reason. The handle has ended. "session_closed": the avatar is gone, and a new handle should have new credentials,
   /// since the old ones open a new session at best. The rules or the backend may have closed it for a ban or a second
   /// login, so ask the player before a new login. "session_replaced": another handle has resumed the session.
-  /// "session_rolled_back": a restore has lost applied inputs or this handle's join, and a new handle with the same
-  /// credentials continues from the restored state. "join_rejected": GameLogic::open_session has thrown.
+  /// "session_rolled_back": a restore has lost applied inputs or this handle's join, or has set the ticks back behind
+  /// its frames, in which case a loss is unknown. A new handle with the same credentials continues from the restored
+  /// state. "join_rejected": GameLogic::open_session has thrown.
   TWINRENDER_EVENT_SESSION_EXPIRED = 6,
   TWINRENDER_EVENT_SITES_CHANGED = 7,
   /// reason, from the table in docs/integration.md. No new frame has come for 1 s, since the last one or since the

@@ -46,6 +46,13 @@ void add_referral(const SiteList& servers, std::uint64_t seed, std::size_t size_
   }
 }
 
+void fit_history(HandshakeReply& reply, std::size_t request_size, std::optional<Tick> kept_tick) {
+  HistoryId& history_id = reply.status.history_id;
+  while (!history_id.earlier_restores.empty() && encode_message(reply).size() > request_size) {
+    history_id.omit_restores(history_id.earlier_restores.size() - 1, kept_tick);
+  }
+}
+
 }  // namespace
 
 HandshakeServer::HandshakeServer(std::vector<TokenKey> token_keys, AdmissionHandler& handler, DatagramSender& sender,
@@ -140,6 +147,7 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Rout
     }
     reply.status = handler_.get_site_status(now, is_overflow_join, source);
     reply.status.history_id = history_id_;
+    reply.status.history_id.omit_restores(reply_restore_count_max, request->first_live_tick);
     if (is_overflow_join && !request->attach && reply.status.join_spare_count == 0) {
       refused_joins_.add_refusal(now, token.session_id);
     }
@@ -165,21 +173,14 @@ bool HandshakeServer::handle_datagram(TimePoint now, const Address& source, Rout
     }
   }
 
+  fit_history(reply, plaintext.size(), request ? request->first_live_tick : std::nullopt);
   send_reply(recent, routing_id, credentials, reply, plaintext.size());
   return true;
 }
 
 void HandshakeServer::send_reply(RecentRequest& request, RoutingId routing_id, const SessionCredentials& credentials,
                                  const HandshakeReply& reply, std::size_t request_size) {
-  Bytes encoded = encode_message(reply);
-  if (encoded.size() > request_size) {
-    HandshakeReply shortened = reply;
-    HistoryId& history_id = shortened.status.history_id;
-    while (encoded.size() > request_size && !history_id.earlier_restores.empty()) {
-      history_id.omit_oldest_restore();
-      encoded = encode_message(shortened);
-    }
-  }
+  const Bytes encoded = encode_message(reply);
   check_invariant(encoded.size() <= request_size, "reply_size={} exceeds request_size={}", encoded.size(),
                   request_size);
   request.reply = seal_handshake(DatagramType::handshake_reply, credentials, encoded, reply_nonces_, routing_id);

@@ -115,10 +115,12 @@ struct HandshakeRequest {
   ProtocolVersion version_min = client_protocol_versions.min;
   std::optional<RenewalClocks> renewal_clocks;
   bool should_list_sites = false;  ///< See HandshakeReply::sites.
+  /// The first at which the client has held its session. The reply's history_id then shows whether the world has it.
+  std::optional<Tick> first_live_tick;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.prefix, self.attach, self.overflow, self.renewal_cookie, self.close, self.rollback_missed_count,
-          self.version_min, self.renewal_clocks, self.should_list_sites);
+          self.version_min, self.renewal_clocks, self.should_list_sites, self.first_live_tick);
   }
   static constexpr std::size_t fixed_field_count = 1;
 };

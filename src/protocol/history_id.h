@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "protocol/wire.h"
@@ -18,6 +19,9 @@ struct RestoreRecord {
   static constexpr std::size_t fixed_field_count = 3;
 };
 
+/// About as many earlier restores as fit into the reply to a probe. A log before format 9 keeps no more.
+inline constexpr std::size_t reply_restore_count_max = 6;
+
 /// Identifies the history of a world. It changes when a cluster is created, when a backup is restored, by `recover`,
 /// and when a running edge reveals a cold copy that started without that command.
 struct HistoryId {
@@ -26,16 +30,18 @@ struct HistoryId {
   Tick restore_tick = 0;
   std::uint64_t backup_cluster_id = 0;
   Tick backup_tick = 0;
-  /// The restores from which that backup descends, newest first. See omit_oldest_restore().
+  /// The restores from which that backup descends, newest first. See omit_restores().
   std::vector<RestoreRecord> earlier_restores;
 
   /// Returns whether the restored backup contains what the cluster origin_id committed at tick.
   [[nodiscard]] bool is_in_backup(std::uint64_t origin_id, Tick tick) const;
-  /// Makes restore the last one. backup_history is that of the state from which it continues.
-  void add_restore(const RestoreRecord& restore, const HistoryId& backup_history);
+  /// Makes restore the last one. backup_history is that of the state from which it continues, and format_version that
+  /// of the log.
+  void add_restore(const RestoreRecord& restore, const HistoryId& backup_history, FormatVersion format_version);
 
-  /// Requires an earlier restore. The oldest remaining one then only bounds the next, and its backup contains no tick.
-  void omit_oldest_restore();
+  /// Keeps at most count_max earlier restores: the newest, and the one whose backup has added kept_tick to the world.
+  /// The newest of each omitted range remains as the bound of its successor, with a backup that contains no tick.
+  void omit_restores(std::size_t count_max, std::optional<Tick> kept_tick = std::nullopt);
 
   /// The last restore determines the earlier ones.
   bool operator==(const HistoryId& other) const {

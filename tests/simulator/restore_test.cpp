@@ -204,7 +204,23 @@ TEST_P(MissedRestores, are_reported_as_a_rollback) {
   EXPECT_EQ(cluster.get_end_reason(cluster.get_player("p2")), AttemptReason::session_rolled_back);
 }
 
-INSTANTIATE_TEST_SUITE_P(RolledBackSession, MissedRestores, testing::Values(3, 7, 12));
+TEST_P(MissedRestores, are_no_rollback_of_an_expired_session_that_every_backup_contains) {
+  Scenario scenario = create_street(1, 300);
+  add_player(scenario, 0, 0).taps.clear();
+  SimulatedCluster cluster(scenario, get_tiny_game(), {.state_check_interval = ticks_per_second});
+  cluster.advance_time(2s);
+  cluster.get_player("p1").suspend(200s);
+  cluster.advance_time(1s);
+  for (int round = 0; round < GetParam(); ++round) {
+    const auto backup = std::make_shared<Backup>();
+    ASSERT_TRUE(run_procedure(cluster, {create_backup_step(cluster, backup)}));
+    ASSERT_TRUE(run_procedure(cluster, restore_backup(cluster, backup)));
+  }
+  cluster.advance_time(205s - cluster.get_time());
+  EXPECT_EQ(cluster.get_end_reason(cluster.get_player("p1")), AttemptReason::session_closed);
+}
+
+INSTANTIATE_TEST_SUITE_P(RolledBackSession, MissedRestores, testing::Values(3, 7, 8, 12));
 
 TEST(RefusedClient, keeps_its_session_beyond_the_session_timeout) {
   Scenario scenario = create_street(1, 160);

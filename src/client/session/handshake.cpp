@@ -40,6 +40,7 @@ void send_handshake(TimePoint now, ClientContext& context, const Candidate& dest
     // Without a cookie, it only proves the account.
     request.attach.emplace();
   }
+  request.first_live_tick = context.session.get_first_live_tick();
   if (request.attach) {
     request.attach->account = context.settings.credentials.account;
     request.attach->eyes = context.settings.eyes;

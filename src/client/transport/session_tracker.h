@@ -33,13 +33,15 @@ class SessionTracker {
 
   /// An edge had history_id at state_tick.
   void record_history(const HistoryId& history_id, Tick state_tick) {
-    if (state_tick > history_tick_) {
-      // A reply omits the earlier restores that do not fit.
-      if (history_id != history_id_ || history_id.earlier_restores.size() > history_id_.earlier_restores.size()) {
-        history_id_ = history_id;
-      }
-      history_tick_ = state_tick;
+    // A reply omits the earlier restores that do not fit, so one that has shown the join stays.
+    if (history_id == history_id_ ? is_join_lost() : state_tick > history_tick_) {
+      history_id_ = history_id;
     }
+    history_tick_ = std::max(history_tick_, state_tick);
+  }
+
+  [[nodiscard]] std::optional<Tick> get_first_live_tick() const {
+    return live_tick_ ? std::optional(first_live_tick_) : std::nullopt;
   }
 
   /// Returns the tick of the last restore's backup, if that was of another cluster.

@@ -160,7 +160,7 @@ void LogicState::replace_world(const CompletedRestore& restore) {
     refused_joins_.refuse_requests_before(get_tick());
   }
   history_id_.add_restore({get_tick(), backup->cluster_id, restored_tick},
-                          has_version_7_ ? restored.history_id_ : HistoryId{});
+                          has_version_7_ ? restored.history_id_ : HistoryId{}, format_version_);
   events_.is_world_replaced = true;
 }
 
