@@ -5,7 +5,6 @@ namespace {
 
 /// A client with a working network has a picture within this time of a site's return, even in a crowd.
 constexpr Duration resumption_time_max = 5s;
-constexpr Duration report_age_max = 24h;
 /// If all are lost, the client repeats its report.
 constexpr int confirmation_count_max = 4;
 
@@ -52,7 +51,9 @@ void ReportReceiver::handle_reports(TimePoint now, SessionReports message, Durat
     report.start_time = convert_client_time(now, report.start_time, clock_offset).time_since_epoch();
     truncate_site_ids(report);
     if (std::optional<Freeze>& freeze = report.freeze) {
+      const std::uint32_t reported_count = freeze->missed_refresh_count;
       correct_freeze(now, TimePoint(report.start_time), *freeze, *context.view);
+      report.uncounted_refresh_count = reported_count - freeze->missed_refresh_count;
       if (!report.is_repeated && freeze->missed_refresh_count > 0 &&
           (freeze->cause == FreezeCause::network || freeze->cause == FreezeCause::reference_lost)) {
         context.exchange.network_freezes.push({record.identity.session_id, freeze->missed_refresh_count * tick_period});

@@ -6,6 +6,8 @@
 
 namespace twinrender {
 
+inline constexpr Duration report_age_max = 24h;
+
 /// Validates and limits the reports of one instance's client, and passes them to the edge's host until it confirms
 /// their storage.
 class ReportReceiver {

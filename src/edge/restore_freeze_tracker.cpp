@@ -1,6 +1,7 @@
 #include "edge/restore_freeze_tracker.h"
 
 #include "edge/instance_table.h"
+#include "edge/report_receiver.h"
 
 namespace twinrender {
 namespace {
@@ -21,11 +22,13 @@ std::vector<SessionEvent> RestoreFreezeTracker::take_ended_freezes(TimePoint now
     if (!table.has_displayed_join(session_id, report.time)) {
       return now - report.time > report_lifetime;
     }
-    const auto missed_count = static_cast<std::uint32_t>(
-        std::min(report.missed_count + count_ticks(now - report.time), count_ticks(reported_freeze_max)));
+    const std::int64_t tick_count =
+        std::min(report.missed_count + count_ticks(now - report.time), count_ticks(report_age_max));
+    const auto missed_count = static_cast<std::uint32_t>(std::min(tick_count, count_ticks(reported_freeze_max)));
     freezes.push_back({.session_id = session_id,
-                       .report = {.start_time = now.time_since_epoch() - get_tick_duration(missed_count),
-                                  .freeze = Freeze{FreezeCause::restore, missed_count}}});
+                       .report = {.start_time = now.time_since_epoch() - get_tick_duration(tick_count),
+                                  .freeze = Freeze{FreezeCause::restore, missed_count},
+                                  .uncounted_refresh_count = static_cast<std::uint32_t>(tick_count - missed_count)}});
     return true;
   });
   return freezes;

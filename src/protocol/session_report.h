@@ -28,10 +28,13 @@ struct SessionReport {
   bool is_repeated = false;
   /// freeze is the sum of the one at start_time and this many later ones.
   std::uint32_t merged_freeze_count = 0;
+  /// Set by the edge: the refreshes that it has removed from freeze, since no total may trust them. A timeline has
+  /// them.
+  std::uint32_t uncounted_refresh_count = 0;
 
   static void visit_fields(auto& self, auto& visit) {
     visit(self.sequence, self.start_time, self.attempt, self.freeze, self.frozen_site_id, self.is_repeated,
-          self.merged_freeze_count);
+          self.merged_freeze_count, self.uncounted_refresh_count);
   }
 };
 

@@ -4,7 +4,6 @@
 #include <set>
 
 #include "daemon/telemetry/event_json.h"
-#include "support/known_issue.h"
 #include "support/session_events.h"
 #include "support/simulated_street.h"
 
@@ -139,8 +138,8 @@ TEST_F(ReportDelivery, a_player_who_leaves_during_a_freeze_reports_it) {
   EXPECT_EQ(take_freezes("s1", 20).size(), 1);
 }
 
-/// Returns the fields of the freeze that an outage of the radio causes.
-nlohmann::json describe_outage_freeze(Duration duration) {
+/// Returns the freeze that an outage of the radio causes.
+SessionEvent get_outage_freeze(Duration duration) {
   Scenario scenario = create_street(1, 120);
   add_player(scenario, 0, 0);
   SimulatedCluster cluster(scenario, get_tiny_game(), {.state_check_interval = ticks_per_second});
@@ -149,20 +148,23 @@ nlohmann::json describe_outage_freeze(Duration duration) {
   cluster.advance_time(duration + 5s);
   const std::vector<SessionEvent> events = take_new_events(cluster.get_site("s1").get_node());
   const auto event = std::ranges::find_if(events, [](const auto& other) { return other.report.freeze.has_value(); });
-  return describe_event(events.at(event - events.begin()));
+  return events.at(event - events.begin());
 }
 
-TEST(ReportedFreeze, of_over_60_s_is_a_lower_bound) {
+TEST(ReportedFreeze, has_its_length_in_a_timeline_and_at_most_60_s_in_totals) {
   for (const Duration duration : {40s, 80s}) {
-    const nlohmann::json fields = describe_outage_freeze(duration);
-    EXPECT_NEAR(fields.at("freeze"), to_seconds(std::min(duration, reported_freeze_max)), 2);
-    EXPECT_EQ(fields.contains("is_lower_bound"), duration > reported_freeze_max);
+    const SessionEvent event = get_outage_freeze(duration);
+    const nlohmann::json fields = describe_event(event);
+    EXPECT_NEAR(fields.at("freeze"), to_seconds(duration), 2);
+    EXPECT_FALSE(fields.contains("is_lower_bound"));
+    EXPECT_NEAR(to_seconds(get_tick_duration(event.report.freeze.value().missed_refresh_count)),
+                to_seconds(std::min(duration, reported_freeze_max)), 2);
   }
 }
 
-TEST(ReportedFreeze, known_issue_of_80_s_has_its_length) {
-  const double freeze_s = describe_outage_freeze(80s).at("freeze");
-  EXPECT_KNOWN_FAILURE(EXPECT_NEAR(freeze_s, 80, 2));
+TEST(ReportedFreeze, that_an_edge_of_an_earlier_release_has_limited_is_a_lower_bound) {
+  const SessionEvent event{.report = {.freeze = Freeze{FreezeCause::network, 60 * ticks_per_second}}};
+  EXPECT_TRUE(describe_event(event).contains("is_lower_bound"));
 }
 
 }  // namespace

@@ -10,12 +10,15 @@ nlohmann::json describe_event(const SessionEvent& event) {
   if (report.attempt) {
     fields = *report.attempt;
   } else if (report.freeze) {
+    const std::int64_t missed_count =
+        std::int64_t{report.freeze->missed_refresh_count} + report.uncounted_refresh_count;
     fields = {{"kind", "freeze"},
               {"cause", get_name(report.freeze->cause)},
-              {"missed_refresh_count", report.freeze->missed_refresh_count},
-              {"freeze", to_seconds(get_tick_duration(report.freeze->missed_refresh_count))},
+              {"missed_refresh_count", missed_count},
+              {"freeze", to_seconds(get_tick_duration(missed_count))},
               {"frozen_site_id", report.frozen_site_id}};
-    if (report.freeze->missed_refresh_count >= count_ticks(reported_freeze_max)) {
+    // An edge of release 0.6.0 discards the rest.
+    if (missed_count == count_ticks(reported_freeze_max)) {
       fields["is_lower_bound"] = true;
     }
     if (report.merged_freeze_count > 0) {
