@@ -167,6 +167,16 @@ TEST_F(LogicLoad, ninth_full_batch_is_not_refused) {
   EXPECT_EQ(success_count, 9);
 }
 
+TEST_F(LogicLoad, full_batches_of_48_concurrent_producers_are_all_applied) {
+  constexpr std::size_t producer_count = 48;
+  const auto errors = std::make_shared<std::vector<BackendError>>();
+  for (std::size_t index = 0; index < producer_count; ++index) {
+    submit_full_batch(index, 1, [errors](const BackendResult& result) { errors->push_back(result.error); });
+  }
+  run_for(5s);
+  EXPECT_EQ(*errors, std::vector(producer_count, BackendError::none));
+}
+
 TEST_F(LogicLoad, sudden_rise_of_the_input_cost_leaves_the_feed_running) {
   constexpr std::uint32_t session_count = 200;
   join_sessions(1, session_count);
