@@ -4,6 +4,7 @@
 #include <set>
 
 #include "logic/apply/task_pool.h"
+#include "logic/backend/backend_server.h"
 #include "logic/backup/backup_migration.h"
 #include "support/feed_cluster.h"
 #include "support/known_issue.h"
@@ -174,6 +175,19 @@ TEST_F(LogicLoad, full_batches_of_48_concurrent_producers_are_all_applied) {
     submit_full_batch(index, 1, [errors](const BackendResult& result) { errors->push_back(result.error); });
   }
   run_for(5s);
+  EXPECT_EQ(*errors, std::vector(producer_count, BackendError::none));
+}
+
+TEST_F(LogicLoad, full_batches_of_48_concurrent_producers_are_all_applied_beyond_the_request_timeout) {
+  constexpr std::size_t producer_count = 48;
+  peer_time_per_byte = 250ns;
+  const auto errors = std::make_shared<std::vector<BackendError>>();
+  for (std::size_t index = 0; index < producer_count; ++index) {
+    submit_full_batch(index, 1, [errors](const BackendResult& result) { errors->push_back(result.error); });
+  }
+  run_for(backend_request_timeout - 100ms);
+  ASSERT_LT(errors->size(), producer_count);
+  run_for(20s);
   EXPECT_EQ(*errors, std::vector(producer_count, BackendError::none));
 }
 

@@ -103,9 +103,15 @@ Bytes BackendServer::serve_requests(TimePoint now, bool is_enabled, Tick confirm
   if (const std::uint64_t id = get_outbox().get_end().get_branch_id(); std::exchange(branch_id_, id) != id) {
     branch_tick_ = state_.get_tick();
   }
+  bool has_served_batch = false;
   operations_.remove_if([&](PendingOperation& operation) {
+    // The timeout of a batch excludes its wait for the earlier ones, for as long as those complete.
+    if (has_served_batch && operation.is_batch) {
+      operation.deadline = now + backend_request_timeout;
+    }
     std::optional<BackendResult> result = find_result(now, operation, rejected_tick);
     if (result) {
+      has_served_batch |= operation.is_batch && result->error != BackendError::unavailable;
       operation.callback(std::move(*result));
     }
     return result.has_value();
