@@ -1,3 +1,4 @@
+#include "support/known_issue.h"
 #include "support/simulated_street.h"
 
 namespace twinrender {
@@ -70,6 +71,17 @@ TEST(RendererException, after_a_working_instance_causes_no_backoff) {
     cluster.get_site("s1").set_throwing_call(std::nullopt);
     EXPECT_TRUE(cluster.run_until_phase("p1", HandoverPhase::switched, 400ms));
   }
+}
+
+TEST(RendererException, known_issue_in_every_frame_makes_the_edge_unready) {
+  Scenario scenario = create_street(1, 20);
+  add_players(scenario, 4, 0, 0);
+  SimulatedCluster cluster(scenario, get_tiny_game());
+  cluster.advance_time(2s);
+  cluster.get_site("s1").set_throwing_call(GameCall::render);
+  cluster.advance_time(15s);
+  ASSERT_GT(count_renderer_failures(cluster), 4U);
+  EXPECT_KNOWN_FAILURE(EXPECT_FALSE(cluster.get_site("s1").get_statistics().is_ready));
 }
 
 TEST(RendererException, on_three_edges_does_not_delay_a_recovery_on_the_fourth) {
