@@ -226,14 +226,16 @@ TEST_F(SlowFirstFrameTest, a_join_that_has_waited_for_the_only_edge_replaces_its
   EXPECT_EQ(count_admissions(), 2U);
 }
 
-TEST_F(SlowFirstFrameTest, a_join_leaves_two_hung_renderers_within_2_s) {
+TEST_F(SlowFirstFrameTest, known_issue_a_join_leaves_two_hung_renderers_within_2_s) {
   start_join(2);
   for (const std::uint64_t admission_count : {1U, 2U}) {
     ASSERT_TRUE(cluster->run_until([&] { return count_admissions() == admission_count; }, 1s));
     next_step_times[RendererStep::frame] = 1h;
   }
   const auto has_joined = [&] { return !cluster->get_player("p1").get_status().serving_site_id.empty(); };
-  EXPECT_TRUE(cluster->run_until(has_joined, 1700ms));
+  const bool has_joined_in_time = cluster->run_until(has_joined, 1700ms);
+  EXPECT_KNOWN_FAILURE(EXPECT_TRUE(has_joined_in_time));
+  EXPECT_TRUE(cluster->run_until(has_joined, 3s));
 }
 
 TEST_F(SlowFirstFrameTest, known_issue_a_join_replaces_two_hung_renderers_of_the_only_edge_within_4_s) {
@@ -266,6 +268,12 @@ TEST_F(SlowFirstFrameTest, known_issue_a_recovery_leaves_a_hung_renderer_within_
   const bool has_recovered_in_time = cluster->run_until(has_recovered, 2s);
   EXPECT_KNOWN_FAILURE(EXPECT_TRUE(has_recovered_in_time));
   EXPECT_TRUE(cluster->run_until(has_recovered, 500ms));
+}
+
+TEST_F(SlowFirstFrameTest, a_join_with_first_frames_of_3_s_gives_up_only_one_edge) {
+  start_join(4);
+  EXPECT_TRUE(run_until_switch(3s, 4s));
+  EXPECT_EQ(count_admissions(), 2U);
 }
 
 TEST_F(SlowFirstFrameTest, known_issue_a_join_awaits_one_of_1750_ms_within_2_s) {

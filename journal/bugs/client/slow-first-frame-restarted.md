@@ -14,6 +14,6 @@ A duration that the edge states would make released clients leave at once, since
 
 **Tests.** `SlowFirstFrameTest.*`.
 
-**Cost.** The longer waits for [two hung renderers](two-hung-renderers-delay-a-join.md) and for [one on the only edge](hung-first-frame-blocks-join.md) were fixed later. After a slow join, a hung renderer delays a recovery by that much more.
+**Cost.** A join that meets [two hung renderers](two-hung-renderers-delay-a-join.md) now takes 4.6 s. The wait for [one on the only edge](hung-first-frame-blocks-join.md) was fixed later. After a slow join, a hung renderer delays a recovery by that much more.
 
 **Open.** A join beside several edges still spends one needless attempt, so a first frame of over 1.6 s misses the 2 s.

@@ -22,8 +22,6 @@ constexpr int slow_first_frame_count_max = 3;
 /// How long a join awaits a first frame before it asks the same server again. Two handshakes and an ordinary first
 /// frame fit into the rest of recovery_deadline.
 constexpr Duration unknown_first_frame_timeout = recovery_deadline - 400ms;
-/// The same after a join has left one first frame, whose attempt has used a further part of recovery_deadline.
-constexpr Duration second_first_frame_timeout = unknown_first_frame_timeout - 200ms;
 /// A queue on the radio passes a frame of either stream now and then, but not this many of one and none of the other.
 constexpr int starvation_frame_count_min = 4;
 constexpr Duration matching_timeout = get_tick_duration(180);
@@ -520,10 +518,8 @@ Duration AttemptStateMachine::get_first_frame_wait() const {
   // A first frame may be as slow on every server, so each one that has been left quadruples the wait for the next.
   const auto get_backoff = [](int count) { return load_delay_tolerance * (1 << (2 * count)); };
   if (!first_frame_duration_) {
-    // The second may be that of a slow game or of another hung renderer, and this wait meets the deadline with both.
-    return slow_first_frame_count_ > 1    ? get_backoff(slow_first_frame_count_)
-           : slow_first_frame_count_ == 1 ? second_first_frame_timeout
-                                          : Duration{};
+    // Two slow first frames are likelier those of a slow game than of two hung renderers.
+    return slow_first_frame_count_ > 0 ? get_backoff(std::max(slow_first_frame_count_, 2)) : Duration{};
   }
   const Duration expected_wait = *first_frame_duration_ + load_delay_tolerance;
   if (slow_first_frame_count_ > 0) {
