@@ -13,7 +13,7 @@ import unittest
 import urllib.error
 import urllib.parse
 import urllib.request
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from pathlib import Path
 from typing import Any
 
@@ -44,8 +44,8 @@ class BackendFixture(ProcessFixture):
         self.keys_directory = self.cluster_directory / "keys"
         self.seen_replies: set[tuple[str, str]] = set()
 
-    def write_config(self, logic_ids: Iterable[int]) -> None:
-        super().write_config(logic_ids)
+    def write_config(self, logic_ids: Iterable[int], learner_ids: Collection[int] = ()) -> None:
+        super().write_config(logic_ids, learner_ids)
         self.config_path.write_text(re.sub(r"\nid = (\d+)", lambda match: (
             f'{match[0]}\nbackend_address = "{self.get_address(int(match[1]))}"'), self.config_path.read_text()))
 

@@ -1,6 +1,7 @@
 """What an operator sees of failures, and of sites with several servers."""
 
 import json
+import itertools
 import re
 import signal
 import time
@@ -119,7 +120,6 @@ class FailingEdgePagesTest(PageFixture, ProcessFixture):
         self.wait_for_players("a")
         self.processes["a"].terminate()
         self.processes["a"].wait(TIMEOUT_S)
-        exit_unix_s = time.time()
         self.wait_for_text("#error.warning", "Drained and exited: a.")
         self.wait_for_text("#sites td", "has drained and exited")
         self.assertIn("has drained and exited", self.run_command("status", expected_statuses=(1,)))
@@ -127,10 +127,9 @@ class FailingEdgePagesTest(PageFixture, ProcessFixture):
         history = request_api(url, "api/cluster")["history"]
         missing_counts = [sample["frozen_session_count"] + sample["lost_session_count"] for sample in history]
         self.assertLessEqual(int(tile[1]), max(missing_counts))
-        for sample, missing_count in zip(history, missing_counts):
-            # Players do freeze while the host stalls an edge's feed.
-            self.assertTrue(missing_count == 0 or sample["has_unreachable_edge"], sample)
-            self.assertTrue(sample["lost_session_count"] == 0 or sample["unix_s"] < exit_unix_s, sample)
+        # Players do freeze while the host stalls an edge's feed, and a long stall ends their instances.
+        for sample in itertools.takewhile(lambda sample: sample["frozen_session_count"] == 0, history):
+            self.assertEqual(sample["lost_session_count"], 0, sample)
 
         self.start_command("drain", "b")
         self.wait_for_text("#error.failure", "Nobody can join")

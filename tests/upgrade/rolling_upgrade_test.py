@@ -1,7 +1,7 @@
 """Nodes change one at a time between this release and the next, while clients of this release play."""
 
 import unittest
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import Any
 from unittest import mock
 
@@ -13,8 +13,8 @@ ADDED_COMMAND_VALUE = 42  # See edit_source.py.
 
 
 class RollingUpgradeTest(ReleaseFixture):
-    def write_config(self, logic_ids: Iterable[int]) -> None:
-        super().write_config(logic_ids)
+    def write_config(self, logic_ids: Iterable[int], learner_ids: Collection[int] = ()) -> None:
+        super().write_config(logic_ids, learner_ids)
         # A downgraded node then starts from a snapshot of the next release.
         self.config_path.write_text(self.config_path.read_text().replace("1_000_000", "60"))
 
