@@ -64,7 +64,8 @@ def open_database(path: Path) -> sqlite3.Connection:
 class GenerationFile:
     """Reveals that a database has returned to a backup. The database stores the content and the ctime of a file beside
     it. That file is newer than a restored database, or has another ctime if it was restored too. Only the rollback of
-    a whole file system preserves both. Call the methods within a write transaction."""
+    a whole file system preserves both. Call the methods within a write transaction. Every writer needs write access to
+    the file. A crash before the commit looks like a restore, whose producer name adds a request to each submission."""
 
     def __init__(self, database: sqlite3.Connection) -> None:
         self.database = database

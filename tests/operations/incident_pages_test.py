@@ -1,7 +1,7 @@
 """What an operator sees of failures, and of sites with several servers."""
 
-import json
 import itertools
+import json
 import re
 import signal
 import time
