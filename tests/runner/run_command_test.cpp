@@ -49,6 +49,9 @@ TEST_F(RunCommandTest, the_end_of_a_drain_does_not_cancel_a_restart) {
   // The paused neighbor keeps the player on edge a until after the drain's end.
   write_scenario(20, format_fault(2, "pause", "edge:../b", 2) + format_fault(2.5, "drain", "edge:a", 1) +
                          format_fault(3, "restart", "edge:a", 0.2));
+  // The edge exits once it is empty. On a busy host no handover passes the gate, so the players leave by themselves.
+  write_text_file(get_path("waypoints.csv"),
+                  "player_id,time_s,latitude,longitude\np,0,0,0\np,7,0,0\nq,0,0,0.003\nq,7,0,0.003\n");
   wait_for_exit(start_run());
   EXPECT_THAT(read_last_lines(get_path("out/history/faults.csv"), 3),
               testing::ContainsRegex("restart,edge:a,[0-9]+,[0-9]+"))
