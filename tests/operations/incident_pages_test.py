@@ -148,7 +148,8 @@ class FailingEdgePagesTest(PageFixture, ProcessFixture):
         players = self.start_players()
         self.wait_for_text("#error.failure", "Joins are refused: at least 1 players")
         self.wait_for_condition("a", "joins_refused")
-        self.assertIn("twinrender_edge_refused_players 1\n", self.get_metrics("a"))
+        # Both players are refused for a while if a stall of the host cancels the first join.
+        wait_until(lambda: "twinrender_edge_refused_players 1\n" in self.get_metrics("a"))
         self.kill_processes(players)
         self.wait_for_text(".tile.warning", "joins refused to at least")
 
