@@ -12,12 +12,18 @@ endfunction()
 
 # Builds every .cpp file in the calling directory into the GoogleTest program <name>_test.
 # The remaining arguments are the libraries that it links.
+# PROCESSORS N reserves that many cores for each test.
 function(twinrender_add_test name)
+  cmake_parse_arguments(PARSE_ARGV 1 test "" PROCESSORS "")
+  if(NOT test_PROCESSORS)
+    set(test_PROCESSORS 1)
+  endif()
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
-  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+  target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${test_UNPARSED_ARGUMENTS})
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+    PROPERTIES PROCESSORS ${test_PROCESSORS})
 endfunction()
 
 # Adds each subdirectory that has a CMakeLists.txt, of the optional argument or else of the calling directory.

@@ -22,7 +22,7 @@ foreach(pair process:backend_node store:backend_node example:backend_example)
   foreach(definition ${definitions})
     string(REGEX MATCH "test_[a-z0-9_]+" method ${definition})
     add_test(NAME backend.BackendProcess.${method} COMMAND ${TWINRENDER_PYTHON} -B ${test_path} -k *.${method})
-    set_tests_properties(backend.BackendProcess.${method} PROPERTIES PROCESSORS 2 ENVIRONMENT
+    set_tests_properties(backend.BackendProcess.${method} PROPERTIES PROCESSORS 4 ENVIRONMENT
       "TWINRENDER_PROGRAM=$<TARGET_FILE:${program}>;TWINRENDER_MODIFIED_PROGRAM=$<TARGET_FILE:${program}>;PLAY_PROGRAM=$<TARGET_FILE:backend_play>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/operations:${PROJECT_SOURCE_DIR}/examples/backend")
   endforeach()
 endforeach()

@@ -14,9 +14,9 @@ foreach(test_path ${test_paths})
     string(REGEX MATCH "test_[a-z0-9_]+" method ${definition})
     add_test(NAME operations.${method} COMMAND ${TWINRENDER_PYTHON} -B ${test_path} -k *.${method})
     set_tests_properties(operations.${method} PROPERTIES
-      ENVIRONMENT "${environment}" PROCESSORS 2 SKIP_RETURN_CODE 77 SKIP_REGULAR_EXPRESSION "OK \\(skipped")
+      ENVIRONMENT "${environment}" PROCESSORS 4 SKIP_RETURN_CODE 77 SKIP_REGULAR_EXPRESSION "OK \\(skipped")
   endforeach()
 endforeach()
 # A freeze has the expected cause only if no stall of 1 s coincides with it, so this test gets cores for its 28 players.
 set_tests_properties(operations.test_backend_finds_each_freeze_a_minute_after_an_edge_with_28_players_died
-  PROPERTIES PROCESSORS 8)
+  PROPERTIES PROCESSORS 16)
