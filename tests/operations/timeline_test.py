@@ -130,14 +130,16 @@ class BackendTimelineTest(PageFixture, ProcessFixture):
         self.assertIn("no logic node", self.run_command("timeline", "--session", 1, expected_statuses=(1,)))
 
     def test_timeline_outlasts_a_crash_of_the_logic_nodes(self) -> None:
+        self.site_ids = ["a"]
         self.start_cluster([1])
         self.start_players()
         session_id = wait_until(lambda: self.list_joins("a"))[0]["session_id"]
         wait_until(lambda: self.list_events("--session", session_id, "join"))
         self.kill_processes("load-1")
-        # The node appends to its file once per second.
-        wait_until(lambda: any(int(session_id).to_bytes(8, "little") in path.read_bytes()
-                               for path in self.get_data_directory(1).glob("timeline/*")))
+        # The node appends to its file once per second, and a freeze can be stored before the join.
+        event_count = len(json.loads(self.run_command("timeline", "--session", session_id, "--json"))["events"])
+        wait_until(lambda: event_count <= sum(path.read_bytes().count(int(session_id).to_bytes(8, "little"))
+                                              for path in self.get_data_directory(1).glob("timeline/*")))
         self.kill_processes(1, *self.site_ids)
         self.start_ready_nodes(1)
         wait_until(lambda: self.list_events("--session", session_id, "join"))
